@@ -49,7 +49,7 @@ def check(calls: list[Call]) -> list[Violation]:
 
 
 def _errors(history: History) -> None:
-    for call in history.calls:
+    for call in (call for call in history.calls if not call.is_denied):  # The model judges those.
         if call.reply and call.reply.error in (CRASH, "InvalidInput", "Unauthorized", "HedgerowError"):
             history.blame(1, f"{call.request} at {call.start:.3f} failed: {call.reply.message}")
     for op in [*history.operations.values(), *(op for op in history.reads if op.request.kind != "result")]:
@@ -62,12 +62,19 @@ def _same(one: Reply, other: Reply) -> bool:
 
 
 def _replays(history: History) -> None:
+    denied = {op.request.op_id for op in history.denials}
     for call in history.calls:
         request, reply = call.request, call.reply
         op = history.operations.get(request.op_id or request.about)
-        if op is None or reply is None or not call.answered:
+        if reply is None or not call.answered:
             continue
-        if request.op_id and request != op.request:
+        if op is None:
+            if request.about in denied and not reply.absent:
+                history.blame(2, f"{request} found {reply} for a revert that was denied")
+        elif call.is_denied:
+            if call.start > op.end:
+                history.blame(2, f"{op} got {op.reply}, and at {call.start:.3f} {reply}")
+        elif request.op_id and request != op.request:
             if reply.error != "OpIdReused":
                 history.blame(2, f"{request} reused an op id, and got {reply}")
         elif reply.absent:

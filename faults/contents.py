@@ -39,6 +39,9 @@ def check_contents(history: History) -> None:
             if not fits:
                 named = f"{op.reply.total} conflicts that no state of its refs had: {op.reply.cells[:4]}"
                 history.blame(5, f"{op} named {named}")
+    for op in history.denials:
+        if not any(each.error == "InvalidInput" for each in _outcomes(history, op, model)):
+            history.blame(5, f"{op} was denied, though its branch had the whole commit: {op.reply.message}")
     if circle := races.circle():
         history.blame(4, f"the merges that these calls met agree on no order of them: {circle}")
 

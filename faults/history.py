@@ -68,6 +68,7 @@ class History:
         self.violations: list[Violation] = []
         self.operations: dict[str, Operation] = {}
         self.reads: list[Operation] = []
+        self.denials: list[Operation] = []
         self.lines: dict[str, Line] = {}
         self.pins: dict[str, Operation] = {}
         self.commits: dict[str, Operation] = {}
@@ -111,7 +112,9 @@ class History:
             if call.reply is None or not call.answered or request != original.request:
                 continue
             op = Operation(request, call.reply, original.start, call.end)
-            if not request.op_id:
+            if call.is_denied:
+                self.denials.append(Operation(request, call.reply, call.start, call.end))
+            elif not request.op_id:
                 self.reads.append(op)
             elif request.op_id not in self.operations or op.end < self.operations[request.op_id].end:
                 self.operations[request.op_id] = op

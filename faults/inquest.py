@@ -48,7 +48,8 @@ def inquire(target: Target, folder: Path) -> list[str]:
         while client.insist(Request("check")).unrepaired and time.monotonic() < deadline:
             time.sleep(1)
         send([Request("result", request.ref, about=request.op_id or "") for request in operations])
-        send(some(operations, REPLAYS))
+        denied = {call.request for call in calls if call.is_denied}
+        send(some([request for request in operations if request not in denied], REPLAYS))
 
         names = set(client.insist(Request("names", run)).names)
         lives = {r.ref.partition("#")[0]: r for r in operations if r.kind in ("create", "pin")}

@@ -84,6 +84,11 @@ class Call(msgspec.Struct, omit_defaults=True):
     def answered(self) -> bool:
         return self.reply is not None and self.reply.error != NO_ANSWER
 
+    @property
+    def is_denied(self) -> bool:
+        """A revert of a commit that the branch has not had whole. That answer is not saved, so the op id stays free."""
+        return self.request.kind == "revert" and self.reply is not None and self.reply.error == "InvalidInput"
+
 
 def space_of(ref: str) -> str:
     """Refs and sample ids in different spaces never meet."""
@@ -100,5 +105,6 @@ def load(folder: Path) -> list[Call]:
 
 def unanswered(calls: list[Call]) -> list[Request]:
     """The operations whose outcome nobody learned."""
-    answered = {call.request for call in calls if call.answered}
+    in_flight = {call.request for call in calls if call.reply is None}  # It may yet land after a denial.
+    answered = {c.request for c in calls if c.answered and not (c.is_denied and c.request in in_flight)}
     return list(dict.fromkeys(c.request for c in calls if c.request.op_id and c.request not in answered))

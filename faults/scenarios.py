@@ -196,7 +196,8 @@ class Contender:
     def _send(self, kind: Kind, ref: str, source: str | None = None, **fields: Any) -> Reply:
         request = self._actor.request(kind, ref, source, **fields)
         reply = self._client.unreliably(request, self._rng)
-        self._sent.append(request)
+        if reply.error != "InvalidInput":  # Its op id is free, so to send it again would be no replay.
+            self._sent.append(request)
         if reply.id:
             self._commits.append(reply.id)
         if reply.parents:

@@ -13,6 +13,7 @@ from audit.recorder import Recorder
 from faults import inquest, record, samples, scattered
 from faults.checks import check
 from faults.client import Client, Target
+from faults.history import MOVES
 from faults.nemesis import Episode
 from faults.record import Block, Request
 from faults.report import judge
@@ -69,7 +70,7 @@ def play(folder, steps=SCRIPT, name="script"):
     recorder = Recorder(folder / "record" / f"{name}.calls")
     client = Client(Target(str(folder / "store")), recorder)
     for step, request in steps.items():
-        writes = request.kind in ("create", "import", "attach", "merge", "pin", "delete", "remove", "detach")
+        writes = request.kind in ("create", "pin", "delete", *MOVES)
         client.once(replace(request, op_id=step) if writes else request)
     recorder.close()
 
@@ -229,6 +230,31 @@ def test_a_fork_of_a_deleted_branch_is_held_to_one_answer(tmp_path, force):
     assert check(calls) == []
     calls[-1].reply = record.Reply(error=None if force else "NotMerged")
     assert broken(check(calls)) == {1 if force else 5}
+
+
+@pytest.mark.parametrize("is_merged", [True, False], ids=["merged", "never had"])
+def test_a_revert_is_denied_just_if_the_branch_lacks_its_commit(tmp_path, is_merged):
+    play(tmp_path, {step: SCRIPT[step] for step in ("trunk", "branch", "import")})
+    revert = Request("revert", TRUNK, record.load(tmp_path / "record")[-1].reply.id)
+    steps = {"merge": Request("merge", TRUNK, WORK)} if is_merged else {}
+    play(tmp_path, {**steps, "revert": revert}, "later")
+    calls = record.load(tmp_path / "record")
+    assert calls[-1].is_denied != is_merged
+    assert verdict(tmp_path).violations == []
+    landed = record.Reply(id="other", parents=calls[2].reply.parents, op_id="revert")
+    calls[-1].reply = record.Reply(error="InvalidInput") if is_merged else landed
+    assert 5 in broken(check(calls))
+
+
+def test_a_denied_revert_that_has_a_result_is_caught(tmp_path):
+    play(tmp_path, {step: SCRIPT[step] for step in ("trunk", "branch", "import")})
+    made = record.load(tmp_path / "record")[-1].reply
+    steps = {"revert": Request("revert", TRUNK, made.id), "result": Request("result", TRUNK, about="revert")}
+    play(tmp_path, steps, "later")
+    calls = record.load(tmp_path / "record")
+    assert check(calls) == []
+    calls[-1].reply = made
+    assert broken(check(calls)) == {2}
 
 
 def test_a_stall_counts_whenever_it_falls():
