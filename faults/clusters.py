@@ -35,10 +35,10 @@ class Stalled(Exception):
 class Cluster(ABC):
     target: Target
 
-    def __init__(self, folder: Path, size: int) -> None:
+    def __init__(self, folder: Path, size: int, zones: int | None = None) -> None:
         self.folder = folder
         self.nodes = list(range(1, size + 1))
-        self.zones = 5 if size == 5 else 3
+        self.zones = zones or (5 if size == 5 else 3)
         self.minority = self.zones // 2
 
     @abstractmethod
@@ -138,8 +138,8 @@ class LoopbackCluster(Cluster):
 class IsolatedCluster(Cluster):
     """Nodes set up as on separate machines: each has its own address, secrets and disk, which is in memory."""
 
-    def __init__(self, folder: Path, size: int) -> None:
-        super().__init__(folder, size)
+    def __init__(self, folder: Path, size: int, zones: int | None = None) -> None:
+        super().__init__(folder, size, zones)
         self.network = Network(size)
         hosts = [address(node) for node in self.nodes]
         options = ("--zones", self.zones, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT)

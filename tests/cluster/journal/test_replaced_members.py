@@ -2,10 +2,11 @@
 
 import signal
 
+from msgspec.structs import replace
 from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.journal.machines import Machines
-from hedgerow.cluster.journal.protocol import Greeting
+from hedgerow.cluster.journal.protocol import GREETING, Greeting
 from hedgerow.cluster.settings import config
 
 DISPLACED = "zone1 to have one member"
@@ -32,12 +33,24 @@ async def move_the_member_without_telling_a(rig):
     return old
 
 
+async def all_have_turned_to_d(rig):
+    """A member turns only at the next greeting, up to a second later. Until then it could seat `a` again."""
+    stranger = Greeting(replace(rig.cluster.node("a"), host="127.0.0.9"), 1)
+
+    async def have_turned():
+        heard = [await GREETING.call(rig.peers, rig.cluster.node(name), stranger) for name in "bc"]
+        return [node.name for node in heard] == ["d", "d"]
+
+    await eventually(have_turned)
+
+
 @with_rig("abcd")
 async def test_a_member_that_wakes_beside_its_successor_does_not_vote(rig):
     await move_the_member_without_telling_a(rig)
     await rig.write(5)
     rig.signal("a", signal.SIGSTOP)
     await rig.serve("bcd")
+    await all_have_turned_to_d(rig)
     await rig.write(5)
     rig.signal("cd", signal.SIGSTOP)
     rig.signal("a", signal.SIGCONT)
@@ -59,6 +72,7 @@ async def test_a_removed_member_that_boots_does_not_take_the_place_of_its_succes
         return len({(await rig.member(name)).term for name in "bcd"}) == 1
 
     await eventually(all_know_its_seat)
+    await all_have_turned_to_d(rig)
     rig.kill("d")
     new, rig.file = rig.file, old
     rig.start("a")
