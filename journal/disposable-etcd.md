@@ -1,5 +1,7 @@
 # An etcd that is thrown away
 
+*Superseded: [elections need no etcd](elections-without-etcd.md). The code and tests named here are in release 0.6.0.*
+
 **Problem.** While etcd held the refs, about 2,900 lines corrected it from outside: they read and wrote its log files, stopped it
 inside a rename and reset its sockets. With the refs in the journal, etcd holds one key, the claim to the next epoch, and no promise
 rests on it. It only has to answer whenever a majority of members is up, through its public interface alone.

@@ -1,5 +1,7 @@
 # A member never joined the next generation of etcd
 
+*Superseded: [elections need no etcd](../elections-without-etcd.md). The code and tests named here are in release 0.6.0.*
+
 **Found by** a model that ran the suite's cold starts.
 
 **It showed** before any release, once, as a restarted node whose etcd stayed down for good while the other two served.

@@ -1,5 +1,7 @@
 # `status` allowed a failure while an existing etcd was down
 
+*Superseded: [elections need no etcd](../elections-without-etcd.md). The code and tests named here are in release 0.6.0.*
+
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** With `[etcd]` stopped, all nodes were `up` and one more could fail. Stopping the leader's node then stopped the cluster.
