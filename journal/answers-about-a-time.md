@@ -2,25 +2,36 @@
 
 **Problem.** In 0.6.0, `snapshot(at=)` [could still change](bugs/snapshot_at_a_past_time_changes_later.md) in three ways. A slow writer ignored a seal. A reader who could not seal waited 2 s, and for locks that other hosts do not show. And a killed writer's commit was recovered later.
 
-**Decision.** The stamps alone decide. A time is answered only behind a head or a seal that is as late. A seal stays in the ref, and every writer stamps after it. All else is refused: a reader who cannot seal, and a time that has yet to come.
-A clock can only choose between that answer and a refusal. `storage/landings.py` went, with the rules on which seals to believe.
+**Decision.** The stamps decide. A time is answered only behind a head or a seal that is as late. A seal stays in the ref, and every writer stamps after it. All else is refused: a reader who cannot seal, and a time that has yet to come.
+A clock can only choose between that answer and a refusal. `storage/landings.py` went.
 
-## What it gave up
+## A fast writer
 
-0.6.0 [answered by the writers' recorded clocks](bugs/wrong_clock_spoils_time_travel.md) while a fast clock's stamp lay in the future. We tried to keep that, and it cannot be kept:
+0.6.0 [answered by the writers' recorded clocks](bugs/wrong_clock_spoils_time_travel.md) while a fast clock's stamp lay in the future. That can change an answer:
 
 1. A reader with no right to write asks about 12:00, behind a head of 12:05. It gets the commit before, and leaves no trace.
 2. A host whose clock reads 11:59 commits, and a minute later asks about 12:00.
 
-To that host, all looks just as it does to a right clock after one fast writer, where 0.6.0 answered with the new commit. So one of the two answers must go, and the first is the common one.
+To that host, all looks just as it does to a right clock after one fast writer. So one of the two answers must go.
 
-| option | why not |
+| option | result |
 | --- | --- |
+| Never go by recorded clocks | Built first. One write by a clock a year ahead had `at=now` refused for a year. |
 | Every reader seals, even behind a later head | Readers with no right to write could ask nothing. |
-| Go by recorded clocks only if the jump is over some days | A reader who cannot seal must then be refused in every quiet spell that long. |
 | Record no clocks | Once a fast stamp has passed, the times before it would get an old commit with no word. |
+| Ask the file server's clock | It is no witness on a local disk, and one more clock that can be wrong. Not built. |
+| **Go by recorded clocks only in a leap** | Chosen. |
 
-**Cost.** After one write or one `log --since` by a clock that is a year ahead, that branch's commits are dated a year ahead, and the times in between are refused. The error names the commits. A seal has the time that was asked for, and not the reader's own, so a question about the past dates nothing.
-A reader who cannot seal must give `until`, or name the head, to use `since`.
+A *leap* is a gap of over 30 days before the next stamp, with the head less than 30 days beyond that stamp. No time in it is answered without a seal, so step 1 cannot happen there.
+A smaller jump is refused, and passes by itself. The price falls on a reader who cannot seal, and asks about a long quiet spell that has just ended. The 30 days are a judgement between those two.
+A commit also records the seal that it followed. Without that, a fast write turned the answers already given into refusals.
+
+## A fast reader
+
+At first `log --since` sealed too, and one call by a clock a year ahead dated all later commits. But it names no time whose answer must stay. So it polls, and a writer ignores a poll that is over 10 minutes ahead of both its clock and the head.
+The seals that 0.6.0 left count as polls, as its writers treated them.
+
+**Left.** `at=` or `until=` with a fast clock's own present still dates the branch's later commits. It looks exactly like a right reader before a slow writer, whose answer must stay.
+Keeping each sealed span with its commit would end that, but the list has no bound. A reader who cannot seal must give `until`, or name the head, to use `since`.
 
 **Test.** `test_no_answer_changes_whatever_the_clocks_and_the_readers_rights`, in `tests/simulation/test_late_stamps.py`.

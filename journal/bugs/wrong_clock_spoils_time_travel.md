@@ -1,6 +1,6 @@
 # One write under a fast clock hid later commits from `snapshot(at=)`
 
-**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
+This page describes 0.6.0. The recorded clocks now decide [only in a leap of over 30 days](../answers-about-a-time.md), and a smaller one is refused.
 
 **Found by** a model that tested time travel.
 

@@ -1,6 +1,7 @@
 """A branch as it was, after a writer's clock was wrong."""
 
 from datetime import UTC, datetime, timedelta
+from itertools import chain, repeat
 
 import pytest
 from lab import table
@@ -39,33 +40,99 @@ def write(store, clock, time, name, branch="main"):
     return store.branch(branch).import_rows(table([name]))
 
 
-def test_the_times_that_a_fast_clock_skipped_are_refused(store, clock):
+def test_a_fast_clock_hides_no_later_commit(store, clock):
     before = write(store, clock, START + MINUTE, "before")
     made = [write(store, clock, START + YEAR, "fast")]
     for at in range(3, 150):
         made.append(write(store, clock, START + at * MINUTE + YEAR * (at == 70), str(at)))
+    clock.time += MINUTE
     assert store.snapshot("main", at=before.time).id == before.id
     for at, commit in enumerate(made, 2):
         assert store.snapshot("main", at=commit.time).id == commit.id
-        with pytest.raises(InvalidInput, match=f"clocks disagreed.*{made[0].id}.*{before.id}"):
-            store.snapshot("main", at=START + (at + 0.5) * MINUTE)
+        if at in (2, 69, 70):  # Nothing says whether a fast commit came before these times or after.
+            with pytest.raises(InvalidInput, match="clocks disagreed"):
+                store.snapshot("main", at=START + (at + 0.5) * MINUTE)
+        else:
+            assert store.snapshot("main", at=START + (at + 0.5) * MINUTE).id == commit.id
     clock.time = START + 2 * YEAR
     with pytest.raises(InvalidInput, match="clocks disagreed"):
         store.snapshot("main", at=START + 4.5 * MINUTE)
 
 
-@pytest.mark.parametrize("later", [4 * MINUTE, 2 * YEAR])
-def test_so_they_are_after_a_merge_of_its_work_and_in_a_subset(store, clock, later):
+def test_nor_from_a_log_until_a_time(store, clock):
+    clock.time = start = START - 20 * YEAR
+    store.create_branch("old")
+    made = [write(store, clock, start + at * MINUTE + YEAR * (at == 1), str(at), "old") for at in range(1, 5)]
+    assert list(store.log("old", 3, until=start + 3.5 * MINUTE)) == made[2::-1]
+
+
+def test_a_backup_is_refused_only_in_a_long_quiet_spell_that_has_just_ended(store, clock, tmp_path_factory):
+    def backup():
+        store.backup(folder := tmp_path_factory.mktemp("backup"))
+        return hedgerow.connect(folder)
+
+    first = write(store, clock, START + MINUTE, "first")
+    write(store, clock, START + YEAR, "second")
+    for at in first.time, START + 0.95 * YEAR:
+        assert backup().snapshot("main", at=at).id == first.id
+    with pytest.raises(hedgerow.Unauthorized, match="name the commit"):
+        backup().snapshot("main", at=START + YEAR / 2)
+    write(store, clock, START + 1.1 * YEAR, "third")
+    assert backup().snapshot("main", at=START + YEAR / 2).id == first.id
+
+
+def test_a_fast_clock_hides_no_merge_of_its_work_and_no_subset(store, clock):
     store.create_branch("job", "main")
     write(store, clock, START + YEAR, "fast", "job")
     clock.time = START + MINUTE
-    store.merge("job", "main")
+    merge = store.merge("job", "main")
     clock.time = START + 3 * MINUTE
-    store.pin("main", "subset", where="id == 'fast'")
-    clock.time = START + later
-    for name in "main", "subset":
-        with pytest.raises(InvalidInput, match="clocks disagreed"):
-            store.snapshot(name, at=START + 2 * MINUTE)
+    subset = store.pin("main", "subset", where="id == 'fast'")
+    assert store.snapshot("subset", at=START + 2 * MINUTE).id == merge.id
+    assert store.snapshot("subset", at=START + 4 * MINUTE).id == subset.id
+
+
+@pytest.mark.parametrize("ahead", [MINUTE * 5, YEAR])
+def test_a_fast_writer_spoils_no_answer_that_was_sealed(store, clock, ahead):
+    clock.time = asked = START + MINUTE
+    answer = store.snapshot("main", at=asked).id
+    write(store, clock, asked + ahead, "fast")
+    write(store, clock, asked + MINUTE, "right")
+    assert store.snapshot("main", at=asked).id == answer
+
+
+@pytest.mark.parametrize("quiet", [YEAR / 20, YEAR])
+def test_a_slow_clock_in_a_quiet_spell_gets_no_other_answer(store, clock, quiet):
+    first = write(store, clock, START + MINUTE, "first")
+    write(store, clock, START + quiet, "second")
+    asked = START + 3 * MINUTE
+    assert store.snapshot("main", at=asked).id == first.id
+    write(store, clock, START + 2 * MINUTE, "slow")
+    clock.time = asked + MINUTE
+    with pytest.raises(InvalidInput, match="clocks disagreed"):
+        store.snapshot("main", at=asked)
+
+
+@pytest.mark.parametrize("ahead", [20 * MINUTE, YEAR])
+def test_a_log_by_a_fast_clock_dates_no_commit(store, clock, ahead):
+    clock.time = START + ahead
+    assert list(store.log("main", since=START))
+    commit = write(store, clock, START + MINUTE, "after")
+    assert commit.time - clock.time < timedelta(seconds=1)
+    for clock.time in (START + 2 * MINUTE, START + 2 * YEAR):
+        assert store.snapshot("main", at=START + 2 * MINUTE).id == commit.id
+
+
+def test_a_slow_writer_lands_after_a_log_that_follows_a_fast_one(store, clock):
+    for clock.time in (START + YEAR, polled := START + MINUTE):
+        assert list(store.log("main", since=START))
+    assert timedelta() < write(store, clock, START - YEAR, "slow").time - polled < MINUTE
+
+
+def test_a_client_whose_clock_is_a_little_ahead_waits_for_its_time(store, clock, monkeypatch):
+    times = chain([START], repeat(asked := START + MINUTE / 6))
+    monkeypatch.setattr(clock, "fromtimestamp", lambda *_: next(times))
+    assert store.snapshot("main", at=asked).count() == 0
 
 
 def test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other(store, clock):

@@ -15,7 +15,8 @@ from world import simulate
 
 from hedgerow.engine.landing import swaps
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, TICK
-from hedgerow.errors import InvalidInput, Unauthorized
+from hedgerow.engine.reading import search
+from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.service.messages import FindCommit
 
@@ -107,8 +108,9 @@ def test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters(monkeypatch):
     simulate(0, story)
 
 
+@pytest.mark.parametrize("leap", [search.LEAP, timedelta(seconds=15)])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed):
+def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, leap):
     async def story(world):
         chance, answers = world.random, {}
         processes = [await world.start() for _ in range(4)]
@@ -123,7 +125,7 @@ def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed):
         times = [await true_now()]
 
         async def ask(reader, at):
-            with suppress(InvalidInput, Unauthorized):
+            with suppress(InvalidInput, Unauthorized, Unavailable):
                 answer = await reader.request(FindCommit("main", at))
                 assert answers.setdefault(at, answer) == answer
 
@@ -141,7 +143,7 @@ def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed):
             await ask(processes[0], at)
         assert len(set(answers.values())) > 3
 
-    simulate(seed, story)
+    simulate(seed, story, [(search, "LEAP", leap)])
 
 
 async def refuse_commits(method, *_):

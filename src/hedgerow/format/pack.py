@@ -115,6 +115,8 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     """The nearest earlier commit of its line that has `detached`."""
     reverted: str | None = None
     """For a write or a merge, the commit that it reverted, or empty text. Only `packs` keeps that commit for it."""
+    after: datetime | None = None
+    """A time that was sealed while its parent was the head."""
 
 
 class _Lazy(Sequence[T]):

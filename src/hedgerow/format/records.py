@@ -142,6 +142,8 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     origins: tuple[str, ...] = ()
     """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
     protected: bool = False
+    polled: datetime | None = None
+    """When a log was last read up to the present, by its reader's clock."""
     sealed: datetime | None = None
     """Every commit that has landed since is later than this. See `engine.reading.sealing`."""
 

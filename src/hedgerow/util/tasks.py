@@ -124,6 +124,7 @@ class Batcher(Generic[T, U]):
         if not self._running:
             self._running = True
             spawn(self._run())
+        answer.add_done_callback(lambda _: abandon([answer]))  # Its caller may have left by then.
         return await asyncio.shield(answer)
 
     async def _run(self) -> None:

@@ -54,6 +54,7 @@ def log(
         commits = _walk(session, session.call(Describe(ref)).id, sys.maxsize, merged)
     else:
         commits = _walk(session, head, limit if has_passed else sys.maxsize, merged) if head else ()
+        last = _END if has_passed else last  # They were made by then, whatever a fast clock has stamped.
     commits = dropwhile(lambda commit: commit.time > last, commits)
     return StaysFailed(islice(takewhile(lambda commit: commit.time >= first, commits), limit))
 

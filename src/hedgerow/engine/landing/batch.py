@@ -3,7 +3,7 @@
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 
@@ -28,6 +28,8 @@ TICK = timedelta(microseconds=1)
 """A commit is later than its parents whatever the clocks say, so that time orders a log."""
 CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
+POLLS_AGREE = timedelta(minutes=10)
+"""A poll that is further ahead of both the branch and its writer was made by a wrong clock, and dates nothing."""
 MOST_LATE_SECONDS = 2.0
 """A proposal that has waited longer is stamped anew, so that its time is near to when it landed."""
 
@@ -169,12 +171,20 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
     return agreeing
 
 
-def _clock(proposal: Proposal, waited: timedelta, sealed: datetime | None) -> datetime:
-    """The time of its commit by its writer's clock, or just after the seal if that is later."""
-    clock = proposal.clock or proposal.time
-    if waited.total_seconds() > MOST_LATE_SECONDS or sealed != proposal.ref.sealed:
+def _clock(proposal: Proposal, waited: timedelta, ref: Ref) -> datetime:
+    """The time of its commit by its writer's clock, or just after what readers have covered if that is later."""
+    clock, planned = proposal.clock or proposal.time, proposal.ref
+    if waited.total_seconds() > MOST_LATE_SECONDS or (ref.sealed, ref.polled) != (
+        planned.sealed,
+        planned.polled,
+    ):
         clock += waited
-    return max(clock, sealed + TICK) if sealed else clock
+    now = datetime.fromtimestamp(
+        time.time(), UTC
+    )  # Its planner may have been paused since it read its clock.
+    if ref.polled and ref.polled - max(clock, now, ref.updated) <= POLLS_AGREE:
+        clock = max(clock, ref.polled + TICK)
+    return max(clock, ref.sealed + TICK) if ref.sealed else clock
 
 
 async def _chain(
@@ -207,7 +217,7 @@ async def _chain(
         }
         # What has landed since it was planned may be later by a right clock too.
         follows = max(p.time, parent.time if parent_id == p.ref.head else p.ref.updated)
-        clock = _clock(p, waited.get(id(p), timedelta()), ref.sealed)
+        clock = _clock(p, waited.get(id(p), timedelta()), ref)
         parent = StoredCommit(
             parents=(parent_id, p.source) if p.source else (parent_id,),
             op_id=p.op_id,
@@ -234,6 +244,7 @@ async def _chain(
             clock=clock_after(parent, clock, follows),
             detached=p.detached,
             reverted=p.reverted,
+            after=ref.sealed if ref.sealed and ref.sealed > parent.time else None,
             last_detach=last_detach(parent_id, parent, ref.line),
         )
         parent_id = pack.pointer("", len(chain))

@@ -3,32 +3,37 @@
 A commit is stamped before it lands, and its writer may pause in between for any time. So a reader who finds no commit
 as late as the time in question notes that time in the ref. That fails every swap which is under way, and all later
 commits are stamped after it, whatever their writer's clock. A reader who cannot do that gets no answer.
+
+A log up to the present names no time, and only polls. That is the same, but no writer follows a poll that is far ahead.
 """
 
 import asyncio
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
 
 from hedgerow.api import limits
 from hedgerow.engine.core import Engine
-from hedgerow.engine.landing.batch import CLOCKS_AGREE
+from hedgerow.engine.landing.batch import CLOCKS_AGREE, POLLS_AGREE
 from hedgerow.engine.landing.notices import RESERVED, Notice, outlast
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.reading.search import is_in_leap
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.format.pack import Pointer
-from hedgerow.format.records import decode, encode, ref_in
+from hedgerow.format.records import Ref, decode, encode, ref_in
 
 _NOW = datetime.max.replace(tzinfo=UTC)
+_SOON = timedelta(seconds=30)
+"""A client whose clock is ahead by less tries again until its time has come."""
 
 
 async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
     """The head, once all that may yet land on it must be later than `time`. The last time of all means now."""
     limits.check_name("the name", name)
     now, outlasted = await engine.now(), None
-    time = now if time == _NOW else time
+    time = now if (is_poll := time == _NOW) else time
     while True:
         fence, entries, (posted,), _ = await directory.read(engine, [name], [RESERVED + name])
         if (ref := ref_in(entry := entries[name])) is None:
@@ -36,10 +41,13 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
         assert entry
         if ref.kind != "branch" or (ref.sealed and ref.sealed >= time):
             return ref.head
-        if (head := await engine.commits.get(ref.head)).time >= time:
+        if is_poll and ref.polled and timedelta() <= ref.polled - time <= POLLS_AGREE:
+            return ref.head
+        if await _is_behind_head(engine, ref, time, is_poll):
             return ref.head
         if time - now > CLOCKS_AGREE:
-            raise InvalidInput(f"{time} has yet to come: the store's clock reads {now}")
+            refusal = InvalidInput if time - now > _SOON else Unavailable
+            raise refusal(f"{time} has yet to come: the store's clock reads {now}")
         if time > now:  # It may have passed by the caller's clock.
             await asyncio.sleep((time - now).total_seconds())
             now = time
@@ -48,17 +56,30 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
             await outlast(engine.refs, decode(posted.value, type=Notice), lambda: True)
             outlasted = posted
             continue
-        key, sealed = records.REF + name, replace(ref, sealed=time, leaving=False)
+        key, sealed = records.REF + name, replace(ref, polled=time) if is_poll else replace(ref, sealed=time)
         guards = {key: entry.revision, RESERVED + name: posted.revision if posted else 0, **fence.guard()}
         try:
             if engine.role:
                 raise Unauthorized("this is a backup, or is being restored from one")
-            if await engine.refs.commit(guards, {key: encode(sealed), RESERVED + name: None}):
+            if await engine.refs.commit(
+                guards, {key: encode(replace(sealed, leaving=False)), RESERVED + name: None}
+            ):
                 return ref.head
         except (Unauthorized, Unavailable) as error:
             if type(error) in (Unauthorized, Unavailable):
                 error.args = (
-                    f"an answer about a time after the head of {name!r} takes a write, but {error}. "
-                    f"Give a time up to {head.time}, or name the commit {ref.head}",
+                    f"an answer about {name!r} at {time} takes a write, but {error}. "
+                    f"In place of the branch, name the commit {ref.head}, which is its head",
                 )
             raise
+
+
+async def _is_behind_head(engine: Engine, ref: Ref, time: datetime, is_poll: bool) -> bool:
+    """In a leap the writers' own clocks decide, so there the head must be later by those."""
+    if (head := await engine.commits.get(ref.head)).time < time:
+        return False
+    return (
+        is_poll
+        or bool(head.clock and head.clock > time)
+        or not await is_in_leap(engine.commits, ref.head, time)
+    )

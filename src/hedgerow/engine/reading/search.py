@@ -1,7 +1,7 @@
 """Finding a commit along first parents without walking them: by its time, or by what it did to a sample."""
 
 from collections.abc import Callable
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import pyarrow as pa
 
@@ -16,9 +16,12 @@ from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.pack import Pointer, StoredCommit
 
+LEAP = timedelta(days=30)
+"""Only a stamp this far in the future is overruled. A shorter one would make more quiet spells need a seal."""
+
 
 async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer | None:
-    """The head as it was at this time. The stamps alone decide, so a wrong clock can only have it refused.
+    """The head as it was at this time, by the stamps. A wrong clock can only have it refused, but in a leap.
 
     A commit that was stamped by a fast clock passes its time on to those that follow. They record their own clocks.
     """
@@ -26,19 +29,31 @@ async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer
     if (await commits.get(head)).time <= time:
         return head
     following = await earliest(commits, head, _test(commits, lambda commit: commit.time > time))
-    stamp, stamped = (late := await commits.get(following)).time, next(iter(late.parents), None)
+    late, now = await commits.get(following), await engine.now()
+    stamped = next(iter(late.parents), None)
     since = (await commits.get(stamped)).time if stamped else None
-    if since == time:
+    if since == time or (late.after and time <= late.after <= now + CLOCKS_AGREE):
         return stamped
-    if stamp - (now := await engine.now()) > CLOCKS_AGREE:
-        raise _disagreement(time, following, stamp, f"the store's clock reads {now}", stamped)
-    found = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
-    if not found or not (clock := (await commits.get(found)).clock) or (since and clock < since):
-        return stamped
-    found = await earliest(commits, found, _test(commits, lambda commit: commit.clock == clock))
-    if (stamp := (await commits.get(found)).time) <= time:
-        return stamped
-    raise _disagreement(time, found, stamp, f"its writer's clock read {clock}", stamped)
+    newest = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
+    if newest and (clock := (await commits.get(newest)).clock) and not (since and clock < since):
+        found = await earliest(commits, newest, _test(commits, lambda commit: commit.clock == clock))
+        if found == newest and late.time - now > LEAP and await is_in_leap(commits, head, time):
+            return found
+        if (stamp := (await commits.get(found)).time) > time:
+            raise _disagreement(time, found, stamp, f"its writer's clock read {clock}", stamped)
+    if late.time - now > CLOCKS_AGREE:
+        raise _disagreement(time, following, late.time, f"the store's clock reads {now}", stamped)
+    return stamped
+
+
+async def is_in_leap(commits: Commits, head: Pointer, time: datetime) -> bool:
+    """Whether the next stamp is so far off that a writer may yet call it fast. Once false, it stays false."""
+    if (last := (await commits.get(head)).time) - time <= LEAP:
+        return False
+    following = await earliest(commits, head, _test(commits, lambda commit: commit.time > time))
+    late = await commits.get(following)
+    is_a_stamp = bool(late.parents) and (await commits.get(late.parents[0])).time == time
+    return not is_a_stamp and late.time - time > LEAP > last - late.time
 
 
 def _disagreement(
