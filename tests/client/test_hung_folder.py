@@ -1,6 +1,7 @@
 """A folder whose disk takes no sync for a while, or whose writer is paused."""
 
 import asyncio
+import gc
 import os
 import threading
 import time
@@ -12,7 +13,10 @@ import pytest
 
 import hedgerow
 from hedgerow.client.local import embedded
+from hedgerow.enrich import folder as leases
+from hedgerow.index import workshop
 from hedgerow.storage import byte_locks, sqlite_files, stalls
+from hedgerow.util.tasks import Batcher
 
 
 def test_a_write_ends_in_doubt_by_its_timeout(tmp_path, monkeypatch):
@@ -63,6 +67,52 @@ def test_so_does_a_read_that_hangs_on_the_event_loop(tmp_path, monkeypatch):
             assert "does not answer" in str(pool.submit(store.snapshot, "main").exception(30))
         finally:
             is_thawed.set()
+
+
+@pytest.mark.parametrize("where", ["index", "leases"])
+def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, where):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
+    store, is_thawed = hedgerow.connect(tmp_path, timeout=0.5), threading.Event()
+    owner, name = (workshop.Sources, "search") if where == "index" else (leases, "_load")
+    real = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: is_thawed.wait() and real(*arguments))
+    monkeypatch.setattr(workshop, "_INLINE_CLAIMS", 1)
+    with ThreadPoolExecutor() as pool:
+        try:
+            if where == "index":
+                call = pool.submit(store.branch("main").import_rows, {"id": ["a", "b"]})
+            else:
+                call = pool.submit(
+                    store.enrich, "main", "p", ["k"], lambda rows: {"id": rows["id"], "k": [1]}
+                )
+            assert "does not answer" in str(call.exception(60))
+        finally:
+            is_thawed.set()
+
+
+def test_a_thread_that_computes_is_not_waiting(tmp_path):
+    def compute():
+        time.sleep(0.1)
+        return stalls.longest(tmp_path)[0]
+
+    assert stalls.working(tmp_path / "index", compute) == 0
+
+
+def test_a_commit_that_fails_after_its_caller_has_left_prints_nothing(caplog):
+    async def fail(_):
+        await asyncio.sleep(0.01)
+        raise hedgerow.Unavailable("the disk is full")
+
+    async def leave():
+        call = asyncio.create_task(Batcher(fail).submit(""))
+        await asyncio.sleep(0)
+        call.cancel()
+        del call
+        await asyncio.sleep(0.1)
+
+    asyncio.run(leave())
+    gc.collect()
+    assert "never retrieved" not in caplog.text
 
 
 def test_a_write_that_timed_out_does_not_go_on_with_the_callers_buffers(tmp_path, monkeypatch):

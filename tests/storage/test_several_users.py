@@ -144,6 +144,15 @@ def test_an_owner_who_is_not_of_the_team_shares_the_store_with_it(machine):
     assert not [path for path in machine.store.glob("objects/0*/*") if path.stat().st_mode & 0o007]
 
 
+def test_a_member_may_repeat_the_mark_of_anothers_stamp(machine):
+    os.chown(machine.store, ADA, TEAM)
+    machine.store.chmod(0o2775)
+    assert [machine.once(ADA, umask, WORK) for umask in (0o002, 0o022)] == ["(1, [])", "(2, [])"]
+    (mark,) = os.listdir(machine.store / "objects/marks")
+    put = f"hedgerow.storage.folder.FolderObjects(folder + '/objects').put_mark({mark!r})"
+    assert machine.once(BOB, 0o022, f"__import__('asyncio').run({put})") == "None"
+
+
 def test_a_refusal_names_the_file_that_may_not_be_written(machine):
     machine.store.chmod(0o777)
     machine.once(ADA, 0o000, WORK)

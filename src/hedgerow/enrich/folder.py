@@ -15,6 +15,7 @@ from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
 from hedgerow.enrich.turns import is_held, take_turn
 from hedgerow.errors import Unavailable
+from hedgerow.storage import stalls
 
 _STATE_CLASSES = {
     Run.__module__: ("Run", "_Worker"),
@@ -36,7 +37,7 @@ class FolderCoordinator:
 
     async def sync(self, message: Sync) -> Reply:
         try:
-            return await asyncio.to_thread(self._sync, message)
+            return await asyncio.to_thread(stalls.working, self._folder, self._sync, message)
         except OSError as error:
             raise Unavailable(f"cannot keep leases in {self._folder}: {error.strerror}") from None
 

@@ -89,7 +89,7 @@ class Shard(Index):
         self._retry_lost_at = 0.0
         self._freed: set[int] = set()
         """The lost segments that have been collected since they came by."""
-        self._workshop = Workshop(is_lasting)
+        self._workshop = Workshop(folder, is_lasting)
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
         self._prepared_after = 0
@@ -371,7 +371,9 @@ class Shard(Index):
                 oldest.is_sealed = True
                 durable = oldest.size > _UNSYNCED_CLAIMS
                 self._use(
-                    await asyncio.to_thread(chain.write, [oldest], oldest.slots, scratch, durable=durable)
+                    await self._workshop.in_thread(
+                        chain.write, [oldest], oldest.slots, scratch, durable=durable
+                    )
                 )
                 self._start(self._merge)
                 if self._is_lasting:

@@ -5,10 +5,12 @@ import resource
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from time import monotonic
 from typing import Any, NamedTuple, TypeVar
 
 from hedgerow.index.chain import Search, Sources
+from hedgerow.storage import stalls
 
 T = TypeVar("T")
 
@@ -31,7 +33,8 @@ class _Waiting(NamedTuple):
 
 
 class Workshop:
-    def __init__(self, is_lasting: bool) -> None:
+    def __init__(self, folder: Path, is_lasting: bool) -> None:
+        self._folder = folder
         self._is_lasting = is_lasting
         self._threaded_until = 0.0
         self._blocks_read = self._threads = 0
@@ -39,12 +42,15 @@ class Workshop:
         self._lane = asyncio.Lock()
 
     async def run(self, claims: int, work: Callable[..., T], *args: Any) -> T:
-        return self._inline(work, *args) if self._is_cheap(claims) else await asyncio.to_thread(work, *args)
+        return self._inline(work, *args) if self._is_cheap(claims) else await self.in_thread(work, *args)
+
+    async def in_thread(self, work: Callable[..., T], *args: Any, **kwargs: Any) -> T:
+        return await asyncio.to_thread(stalls.working, self._folder, work, *args, **kwargs)
 
     async def run_unbounded(self, work: Callable[..., T], *args: Any) -> T:
         """Work whose cost nobody knows takes turns in one thread, so it holds up only its like."""
         async with self._lane:
-            return await asyncio.to_thread(work, *args)
+            return await self.in_thread(work, *args)
 
     async def search(self, sources: Sources, searches: list[Search]) -> list[bytes | None]:
         """Those of one turn of the loop go to the threads together."""
@@ -79,7 +85,8 @@ class Workshop:
                 room -= batch[-1].claims
             self._threads += 1
             searches = [search for each in batch for search in each.searches]
-            done = asyncio.get_running_loop().run_in_executor(None, sources.search, searches)
+            work = partial(stalls.working, self._folder, sources.search, searches)
+            done = asyncio.get_running_loop().run_in_executor(None, work)
             done.add_done_callback(partial(self._answer, batch))
 
     def _answer(self, batch: list[_Waiting], done: asyncio.Future[list[bytes | None]]) -> None:

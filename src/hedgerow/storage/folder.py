@@ -121,7 +121,8 @@ class FolderObjects(Local):
             if not (self._has_marked and self._marks.is_dir()):
                 self._make_subfolder(self._marks)
                 self._has_marked = True
-            (self._marks / name).touch()
+            with suppress(FileExistsError):  # It may be another user's.
+                (self._marks / name).touch(exist_ok=False)
             sync_folder(self._marks)
 
         await self._in_thread("write", write)

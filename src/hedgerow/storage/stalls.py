@@ -4,12 +4,17 @@ No call to a disk can be interrupted. So a caller with a timeout watches from it
 """
 
 import os
+import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from pathlib import Path
+from typing import ParamSpec, TypeVar
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 _STREAK_SECONDS = 2.0
 """A call that begins this soon after a failure of its kind goes on with the same wait."""
@@ -20,6 +25,15 @@ class Wait:
     folder: Path
     since: float
     reason: str = ""
+    thread_clock: int | None = None
+    thread_seconds: float = 0.0
+
+    def seconds(self, now: float) -> float:
+        if self.thread_clock is not None:
+            with suppress(OSError):  # The thread has just ended.
+                if (used := time.clock_gettime(self.thread_clock)) != self.thread_seconds:
+                    self.thread_seconds, self.since = used, now
+        return now - self.since
 
 
 @contextmanager
@@ -41,6 +55,16 @@ def waiting(folder: Path, kind: str) -> Iterator[None]:
         _waits.discard(wait)
 
 
+def working(folder: Path, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
+    """Do work on the files of a folder that may rightly take long. It waits only while its thread does not run."""
+    wait = Wait(folder, time.monotonic(), thread_clock=time.pthread_getcpuclockid(threading.get_ident()))
+    _waits.add(wait)
+    try:
+        return work(*args, **kwargs)
+    finally:
+        _waits.discard(wait)
+
+
 def explain(reason: str) -> None:
     """Say what the wait of this context is for, if that is not the disk."""
     if wait := _current.get():
@@ -49,9 +73,9 @@ def explain(reason: str) -> None:
 
 def longest(folder: Path) -> tuple[float, str]:
     """The seconds of the longest wait, and what any is known to be for. Any thread may ask."""
-    waits, now = [wait for wait in _waits.copy() if wait.folder == folder], time.monotonic()
-    since = min((wait.since for wait in waits), default=now)
-    return now - since, max((wait.reason for wait in waits), default="")
+    waits, now = [wait for wait in _waits.copy() if wait.folder.is_relative_to(folder)], time.monotonic()
+    seconds = max((wait.seconds(now) for wait in waits), default=0.0)
+    return seconds, max((wait.reason for wait in waits), default="")
 
 
 _waits: set[Wait] = set()
