@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from hedgerow.storage import mounts
 from hedgerow.storage.sqlite import SqliteRefs
 
 SCHEMA = """
@@ -44,4 +45,17 @@ def test_the_first_write_fails_every_later_commit_of_an_earlier_release(tmp_path
         with pytest.raises(sqlite3.DatabaseError, match="Upgrade hedgerow"):
             commit(old, "after a write")
     assert [key for key, _ in asyncio.run(refs.scan("", "~", 9))] == ["after a read", "before", "new"]
+    refs.disconnect()
+
+
+def test_so_does_one_that_moves_the_refs_to_a_generation(tmp_path, monkeypatch):
+    monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
+    refs = SqliteRefs(tmp_path / "refs.sqlite")
+    with closing(sqlite3.connect(tmp_path / "refs.sqlite", isolation_level=None)) as old:
+        old.executescript(SCHEMA)
+        commit_as_030(old, "before")
+        assert asyncio.run(refs.commit({}, {"new": b""})) == 2
+        with pytest.raises(sqlite3.DatabaseError, match="Upgrade hedgerow"):
+            commit_as_030(old, "after a write")
+    assert [key for key, _ in asyncio.run(refs.scan("", "~", 9))] == ["before", "new"]
     refs.disconnect()

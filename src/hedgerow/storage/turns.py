@@ -11,15 +11,16 @@ import hashlib
 import os
 import re
 import shutil
+import sqlite3
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
 from hedgerow.errors import Unavailable, WrongStore
-from hedgerow.storage import rights
+from hedgerow.storage import rights, sqlite_commits
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.mounts import forget_names, is_local, refresh
 from hedgerow.storage.syncing import sync_folder
@@ -191,9 +192,17 @@ class Turns:
         shutil.rmtree(self._old_lock, ignore_errors=True)
         rights.put_file(self._old_lock, _SIGNPOST, like=self._old_lock.parent)
 
+    def _fence_root(self) -> None:
+        """Release 0.3.0 takes no turns. It would go on with the file that it has open, and collect by that."""
+        with suppress(OSError, sqlite3.Error), self._root.open("rb") as file:
+            if not (layout.is_fenced(file.read(layout.MAIN_HEADER_BYTES)) or self.is_linked(Turn())):
+                with closing(sqlite3.connect(self._root)) as db:
+                    sqlite_commits.fence(db)
+
     def _delete(self, name: str) -> None:
         path = self._folder / name
         if name == _ROOT:
+            self._fence_root()
             rights.put_file(self._root, _SIGNPOST, like=self._root if self._root.exists() else self._folder)
             layout.files_of(self._root)[1].unlink(missing_ok=True)
             return path.unlink()
