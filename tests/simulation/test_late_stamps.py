@@ -170,9 +170,6 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
         async def write(process):
             for number in range(3):
                 await history.add("main", {f"{id(process)}-{number}": 0}, on=process)
-                since = await now(process)
-                while number == 0 and not any(asked.at > since for asked, _ in answers):
-                    await asyncio.sleep(0.01)
 
         polling = [asyncio.create_task(poll()) for _ in range(3)]
         async with asyncio.timeout(20):

@@ -173,15 +173,10 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
 
 def _clock(proposal: Proposal, waited: timedelta, ref: Ref) -> datetime:
     """The time of its commit by its writer's clock, or just after what readers have covered if that is later."""
-    clock, planned = proposal.clock or proposal.time, proposal.ref
-    if waited.total_seconds() > MOST_LATE_SECONDS or (ref.sealed, ref.polled) != (
-        planned.sealed,
-        planned.polled,
-    ):
+    clock = proposal.clock or proposal.time
+    if waited.total_seconds() > MOST_LATE_SECONDS or ref.polled != proposal.ref.polled:
         clock += waited
-    now = datetime.fromtimestamp(
-        time.time(), UTC
-    )  # Its planner may have been paused since it read its clock.
+    now = datetime.fromtimestamp(time.time(), UTC)  # Its planner may have been paused since.
     if ref.polled and ref.polled - max(clock, now, ref.updated) <= POLLS_AGREE:
         clock = max(clock, ref.polled + TICK)
     return max(clock, ref.sealed + TICK) if ref.sealed else clock
