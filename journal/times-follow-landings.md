@@ -25,7 +25,16 @@ Each removal writes `last/removal` blindly. A write lands under the revision tha
 The first version read the key before each append, and again after any stale proposal. Four tests of slow processes then failed: with calls of 3 s, others waited 4.4 s where they had waited 1.5 s, since that read held a reservation.
 The key now comes with an attempt's first read, and a folder's queue tells what it has just read. A write that no removal overlaps makes no further call.
 
+The second version starved. Any removal, on any branch, made each write that was under way append again. A process whose calls took 0.3 s never landed beside one that removed twice a second, nor did a slow removal beside rival writes.
+Now one that is overtaken a third time leaves a notice in the key that the other kind watches. Those wait until it has an answer, or its lease lapses, or for as long as its last two tries took.
+If both kinds have notices, the removal waits. When neither did, each new notice overtook the other, until an attempt ran out.
+
+| option | why not |
+| --- | --- |
+| A key for each producer, and one for rows | It narrows the race, and imports still starve beside removals of other ids. |
+| Read the log for removals of the write's own cells | A removal between that read and the swap is the same race. |
+
 ## What is left open
 
 - A removal that lands just after a write which the index did not show as its rival can count as the earlier. The merge is then a `Conflict`, and loses nothing.
-- Any removal makes each write that is under way append once more. Twenty writes landed at their first request beside three processes that never stopped removing. Higher rates were not tried.
+- While a slow removal has its notice up, all writes in the store wait, for two of its tries at most. That takes three rival writes in a row.

@@ -8,6 +8,9 @@ from history import History
 from world import simulate
 
 from hedgerow.api.outcomes import Commit
+from hedgerow.engine.coordination.lease import LAPSE_SECONDS
+from hedgerow.engine.data.recall import LANDINGS
+from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.reading.provenance import log_end
 from hedgerow.engine.writing import draft
 from hedgerow.format import records
@@ -124,5 +127,77 @@ def test_a_write_lands_among_removals_that_never_pause():
             assert isinstance(await history.add("job", {f"x{turn}": 0}, on=writer, tries=1), Commit)
         for task in tasks:
             task.cancel()
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("call_seconds", [0.3, 1])
+@pytest.mark.parametrize("guesses", [False, True])
+@pytest.mark.parametrize("slow", ["write", "removal"])
+def test_a_slow_process_lands_beside_a_quick_one_of_the_other_kind(slow, guesses, call_seconds):
+    """They work on branches of their own. The quick one's writes are rivals of a removal."""
+
+    async def story(world):
+        race = await Race.begin(world, "row", guesses)
+        history, (slow_one, quick), waits = race.history, race.processes, []
+        await history.branch("elsewhere", "trunk")
+        await history.do(messages.Remove, "elsewhere", data=X)
+        slow_one.before_call = lambda *_: asyncio.sleep(call_seconds)
+        request = (
+            messages.ImportRows("job", op_id="slow")
+            if slow == "write"
+            else messages.Remove("trunk", op_id="slow")
+        )
+        task, began = asyncio.create_task(slow_one.request(request, X)), world.loop.now
+        while not task.done():
+            assert world.loop.now - began < 120 * call_seconds
+            await history.branch(
+                name := f"quick{len(waits)}", "base" if slow == "removal" else "trunk", on=quick
+            )
+            asked = world.loop.now
+            await (
+                race.write(quick, name)
+                if slow == "removal"
+                else history.do(messages.Remove, name, data=X, on=quick)
+            )
+            waits.append(world.loop.now - asked)
+            await asyncio.sleep(0.5)
+        assert isinstance(task.result(), Commit)
+        assert max(waits) < 20 * call_seconds
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("lag", range(8))
+def test_a_write_and_a_removal_that_both_ask_for_a_turn_do_not_undo_each_others(lag):
+    async def story(world):
+        race = await Race.begin(world, "row", False)
+        for process in race.processes:
+            process.before_call = lambda *_: asyncio.sleep(0.1)
+
+        async def overtake():
+            while True:
+                world.refs.commit({}, dict.fromkeys(LANDINGS, b""))
+                await asyncio.sleep(0.05)
+
+        writer, remover = race.processes
+        overtaking, writing = asyncio.create_task(overtake()), asyncio.create_task(race.write(writer))
+        await asyncio.sleep(lag / 10)
+        removing = asyncio.create_task(race.remove(remover))
+        await asyncio.sleep(6)
+        overtaking.cancel()
+        for answer in await asyncio.wait_for(asyncio.gather(writing, removing), 10):
+            assert isinstance(answer, Commit)
+
+    simulate(0, story)
+
+
+def test_the_notice_of_a_writer_that_died_holds_up_one_removal_briefly():
+    async def story(world):
+        race = await Race.begin(world, "row", False)
+        notice = Notice("dead", records.LEASE + "dead", 10**4)
+        world.refs.commit({}, {records.LAST_RIVAL_WRITE: records.encode(notice)})
+        assert isinstance(await asyncio.wait_for(race.remove(race.processes[0]), 2 * LAPSE_SECONDS), Commit)
+        assert not world.refs.get(records.LAST_RIVAL_WRITE)[0].value
 
     simulate(0, story)

@@ -30,8 +30,8 @@ class Recall:
     def __init__(self) -> None:
         self.seconds = 0.0
         """For how long it guesses. A folder does not, since its reads cost next to nothing."""
-        self.landings: dict[str, int] = {}
-        """The revisions that it last read of the keys that order landings."""
+        self.landings: dict[str, Entry] = {}
+        """What it last read of the keys that order landings."""
         self._epoch: tuple[Fence, int, float] | None = None
         self._refs: Cache[tuple[Entry, float | None]] = Cache(_REMEMBERED)
         """Each with the time at which this process wrote it, if it did and the branch has no other writer."""
@@ -49,7 +49,7 @@ class Recall:
                 self._refs.put(name, (entry, None), 1)
 
     def saw_landings(self, entries: Mapping[str, Entry | None]) -> None:
-        self.landings |= {key: it.revision if it else 0 for key, it in entries.items() if key in LANDINGS}
+        self.landings |= {key: it or Entry(b"", 0) for key, it in entries.items() if key in LANDINGS}
 
     def wrote(self, name: str, value: bytes | None, revision: int, is_shared: bool = False) -> None:
         if value and self.seconds:

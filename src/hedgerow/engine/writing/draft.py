@@ -104,7 +104,7 @@ class Draft:
         self.ground = target
         """The target with what a large merge has taken in bulk. The edits apply to this."""
         self.fence = fence or attempt.fence
-        self.order = LandingOrder(self.engine)
+        self.order = LandingOrder(attempt)
         self.conflicts = Conflicts()
         self.counts = Counts()
         self.replaced = 0
@@ -379,8 +379,8 @@ class Draft:
             plan = await prepare(self.engine, self.fence, plan, head, after, origin if is_bulk else None)
             is_kept = False
         replay = Counts(self.counts.added, 0, self.counts.removed) if is_kept else None
-        touches = await self.order.changes(self.written, self._absent)
         for _ in range(MOST_DATES):
+            touches = await self.order.changes(self.written, self._absent)
             about = (
                 self.written,
                 replay,

@@ -4,48 +4,75 @@ A commit's time is its last segment, so it must not land after a commit of the o
 removal changes one key as it lands. A write lands only if that key is as it was before its last segment was appended.
 Otherwise it appends one more, which has nothing but its place. Another key does the same for removals. Writes are many,
 so only those change it that have met a removal which their branch lacks.
+
+One that is overtaken again and again leaves a notice in the key that the other kind watches, and those wait for it.
 """
 
+import time
 from collections.abc import Collection
 from typing import Literal, TypeAlias
 
 import pyarrow as pa
 
 from hedgerow.engine.core import Engine
+from hedgerow.engine.landing.notices import WATCH_SECONDS, Notice, outlast
+from hedgerow.engine.operations.operation import Attempt
 from hedgerow.format.claims import Claims, claim_ids
-from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE
+from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE, decode, encode
+from hedgerow.storage.refs import Entry
 
 Kind: TypeAlias = Literal["write", "removal"]
 MOST_DATES = 32
 """How often an attempt takes a later time before it starts again."""
+_PATIENT_DATES = 2
+"""How often it does so before it asks the others to wait."""
 _UNKNOWN = -1
 
 
 class LandingOrder:
     """That of one draft, with its parts."""
 
-    def __init__(self, engine: Engine) -> None:
+    def __init__(self, attempt: Attempt) -> None:
         self.kind: Kind | None = "removal"
         """A merge without `prefer` makes neither."""
         self.noted: dict[int, int] = {}
         """For each segment that it appended, what `revision` gave before."""
-        self._engine = engine
-        self._recalled = engine.recall.landings
+        self._attempt, self._engine = attempt, attempt.engine
+        self._recalled = attempt.engine.recall.landings
+        self._overtaken_at: list[float] = []
 
     @property
     def _watched(self) -> str:
         return LAST_REMOVAL if self.kind == "write" else LAST_RIVAL_WRITE
 
+    @property
+    def _own(self) -> str:
+        return LAST_RIVAL_WRITE if self.kind == "write" else LAST_REMOVAL
+
+    @property
+    def _holds_back(self) -> bool:
+        return len(self._overtaken_at) > _PATIENT_DATES
+
     async def revision(self) -> int:
         """One that the other kind's key has, or has had. Each attempt reads it, unless it guesses."""
-        if self.kind and self._watched not in self._recalled:
-            return await self._read()
-        return self._recalled.get(self._watched, _UNKNOWN)
+        if not self.kind:
+            return _UNKNOWN
+        entry = self._recalled.get(self._watched) or await self._read()
+        # If both kinds have notices, the write goes first. Otherwise each new notice would overtake the other.
+        while entry.value and not (self._holds_back and self.kind == "write"):
+            await self._wait_for(entry)
+            entry = await self._read()
+        return entry.revision
 
-    async def _read(self) -> int:
+    async def _read(self) -> Entry:
         (entry,) = await self._engine.refs.get(self._watched)
         self._engine.recall.saw_landings({self._watched: entry})
         return self._recalled[self._watched]
+
+    async def _wait_for(self, posted: Entry) -> None:
+        refs = self._engine.refs
+        await outlast(refs, decode(posted.value, type=Notice), lambda: True)
+        await refs.commit({self._watched: posted.revision}, {self._watched: b""})
 
     def guards(self, written: Collection[int]) -> dict[str, int]:
         return {self._watched: self.noted.get(max(written), _UNKNOWN)} if self.kind and written else {}
@@ -54,19 +81,29 @@ class LandingOrder:
         """The keys that it changes as it lands."""
         if not (self.kind and written):
             return ()
-        if self.kind == "removal":
-            return (LAST_REMOVAL,)
+        if self.kind == "removal" or self._holds_back:
+            return (self._own,)
         rivals = await self._engine.log.get(sorted(unseen_rivals))
-        return (LAST_RIVAL_WRITE,) * any(each.may_remove for each in rivals.values())
+        return (self._own,) * any(each.may_remove for each in rivals.values())
+
+    async def is_overtaken(self, written: Collection[int]) -> bool:
+        """Ask after a proposal has failed. A folder's queue is in this process, and has just read the key."""
+        if not (guards := self.guards(written)):
+            return False
+        known = None if self._engine.recall.seconds else self._recalled.get(self._watched)
+        if guards[self._watched] == (known or await self._read()).revision:
+            return False
+        self._overtaken_at.append(time.monotonic())
+        if self._holds_back:
+            seconds = WATCH_SECONDS + self._overtaken_at[-1] - self._overtaken_at[0]
+            notice = Notice(self._attempt.intent.op_id, self._attempt.lease, seconds)
+            await self._engine.refs.commit({}, {self._own: encode(notice)})
+            await self._read()
+        return True
 
     def landed(self, changes: Collection[str]) -> None:
         for key in changes:
             self._recalled.pop(key, None)
-
-    async def is_overtaken(self, written: Collection[int]) -> bool:
-        """Ask after a proposal has failed. A folder's queue is in this process, and has just read the key."""
-        ask = self._read if self._engine.recall.seconds else self.revision
-        return any([revision != await ask() for revision in self.guards(written).values()])
 
 
 def idle_claims(engine: Engine, op_id: str) -> Claims:
