@@ -44,6 +44,14 @@ def test_a_correction_of_the_same_stretch_keeps_them(store, n, trunk, change):
     assert keys(store, n.main) == {"p/k": "first"}
 
 
+@pytest.mark.parametrize("length", ["duration", "payload_duration"])
+def test_a_length_of_zero_leaves_the_place_to_the_end(store, n, trunk, length):
+    trunk.import_rows({"id": ["a"], length: [0.0]}, replace=True)
+    assert keys(store, n.main) == {"p/k": "first"}
+    trunk.import_rows({"id": ["a"], "end": [4.0]}, replace=True)
+    assert keys(store, n.main) == {}
+
+
 def test_a_duration_places_no_row_that_is_its_whole_payload(store, n):
     trunk = store.create_branch(n.main)
     trunk.import_rows({"id": ["a"], "payload": [b"clip"], "duration": [1.0], "payload_start": pa.nulls(1)})

@@ -25,6 +25,7 @@ def names(payloads: pa.Array, columns: Mapping[str, pa.Array]) -> pa.Array:
     start, length, channels, duration, end = (_comparable(columns.get(name, absent)) for name in COLUMNS)
     if end.type == pa.float64():  # -1 is an open end.
         end = pc.if_else(pc.equal(end, -1), None, pc.subtract(end, start) if start.type == end.type else end)
+    length, duration = (_unless_zero(each) for each in (length, duration))
     implied = pc.if_else(start.is_valid(), pc.coalesce(_named(duration), _named(end)), _NO_NAME)
     place = _named(start), pc.coalesce(_named(length), implied), _named(channels)
     joined = pc.binary_join_element_wise(
@@ -44,9 +45,14 @@ def _comparable(column: pa.Array) -> pa.Array:
     return column.cast(pa.float64(), safe=False) if is_number else column
 
 
+def _unless_zero(length: pa.Array) -> pa.Array:
+    """Readers take a length of 0 for none."""
+    return pc.if_else(pc.equal(length, 0), None, length) if length.type == pa.float64() else length
+
+
 def _named(column: pa.Array) -> pa.Array:
     if column.null_count == len(column):
         return pa.nulls(len(column), pa.binary())
     if column.type == pa.float64():
-        column = pc.round(pc.multiply(column, _PER_SECOND))
+        column = pc.add(pc.round(pc.multiply(column, _PER_SECOND)), 0.0)  # The sum turns -0 into 0.
     return pc.if_else(column.is_valid(), values.value_names(column).cast(pa.binary()), _NO_NAME)
