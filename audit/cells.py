@@ -141,8 +141,6 @@ def remove(cell: Cell, content: Content, moment: Moment) -> Cell:
 
 
 def withdraw(cell: Cell, moment: Moment) -> Cell:
-    if is_withdrawn(cell):
-        return cell
     cut = Cut(value(cell), names(cell, value(cell)), moment, withdraws=True)
     return cell._replace(cuts=cell.cuts | {cut}, removed=start(cell))
 
@@ -168,13 +166,21 @@ def write(cell: Cell, content: Content, replace: bool, moment: Moment, restore: 
 
 def _revert_withdrawal(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
     """Of a commit that found no row, and left none."""
-    if is_withdrawn(old) and not is_withdrawn(new):
+    freed, made = withdrawals(old) - withdrawals(new), withdrawals(new) - withdrawals(old)
+    if freed and not made:
         if value(cell) is not None:
             raise Refused
         return withdraw(cell, moment)
-    bare = {cut for cut in withdrawals(cell) & withdrawals(new) if cut.content is None}
-    is_taken_back = bare and value(cell) is None and not is_withdrawn(old)
+    bare = {cut for cut in withdrawals(cell) & made if cut.content is None}
+    is_taken_back = bare and value(cell) is None and not freed
     return cell._replace(taken_back=cell.taken_back | bare) if is_taken_back else cell
+
+
+def _is_withdrawn_since(cell: Cell, then: Cell) -> bool:
+    """A removal of the same row, made beside the reverted one, does not count."""
+    later = withdrawals(cell) - withdrawals(then) if value(cell) is None else set()
+    has_had_no_other_row = {w.put for w in cell.writings} <= {w.put for w in then.writings}
+    return any(cut.content is None or not (is_withdrawn(then) and has_had_no_other_row) for cut in later)
 
 
 def revert(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
@@ -183,7 +189,7 @@ def revert(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
         return _revert_withdrawal(cell, old, new, moment)
     if before == after or value(cell) == before:
         return cell
-    if value(cell) != after or (is_withdrawn(cell) and not is_withdrawn(new)):
+    if value(cell) != after or _is_withdrawn_since(cell, new):
         raise Refused
     cell = remove(cell, after, moment)
     return cell if before is None else put(cell, before, moment, "revert")

@@ -135,7 +135,7 @@ class Draft:
                 for key in change.keys:
                     self._put(block, Slot(payload_of(value(row)), key), given)
             elif change.kind == "remove":
-                self.equal += self.size(block) * (value(row) is None and not cells.is_withdrawn(row))
+                self.equal += self.size(block) * (value(row) is None)
                 self.rule(block, ROW, None, partial(cells.withdraw, moment=change.moment))
             else:
                 for slot in [s for s in sample if s.key in change.keys]:

@@ -33,8 +33,20 @@ The plain model, the witness, the audit and the search of the rules were taught 
 | Every history on the engine, now with corrections: 3 steps | No fault in 474 states |
 | Random histories of 40 steps, with the witness | No fault in 121 |
 
+## Each `remove` is new
+
+At first a `remove` of a withdrawn id changed nothing, to spare a daily consent list. A model that tested the rules found three ways in which a speaker's clip then came back. [They are one kind of bug](bugs/a_later_removal_is_undone_with_an_earlier_one.md).
+Now each one stores a withdrawal with no content, and a revert is refused for any withdrawal that its commit did not know.
+
+| option | why not |
+| --- | --- |
+| Refuse the revert for a twin's removal too | A job that ran twice could then never be reverted. Equal imports are reverted as one, and 0.6.0 did that for removals. |
+| Let a new withdrawal take the place of the earlier ones | A union would bring those back, and then call a side unaware of them. |
+
+The cost is 43 bytes in the cell for each repeat, and a cell is stored whole. Removing the same 10,000 ids stored 1.3 MB the first time and 19 MB the 41st, in 0.2 and 0.3 s of CPU.
+
 ## What is left open
 
-- A second `remove` of a withdrawn id changes nothing. So the revert of the first, or a restore that saw it, brings the row back. A new withdrawal each time would make a daily run of a consent list need the right to replace, and store a revision for each id.
-- A row that format 4 imported after a removal counts as restored, since it does not say whether anyone meant that.
-- A note of format 4, that a reverted id was removed, is heeded wherever the cell is ruled on. Merging only that note rules on nothing.
+- A list that is removed daily for a year would store some 30 GB for 10,000 ids. Rows' cells would have to be stored as links, as values' are.
+- If two branches remove the same row, unaware of each other, the revert of either brings it back where both are merged.
+- A row that format 4 imported after a removal counts as restored. Its side knew of the removal, and a merge of it into a protected branch takes the right to replace.

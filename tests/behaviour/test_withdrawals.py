@@ -121,6 +121,50 @@ def test_a_remove_withdraws_what_only_a_revert_had_taken(store, n, main, fork):
     assert store.merge(n.rerun, n.main).added == 1
 
 
+@pytest.mark.parametrize(("source", "into"), [("consent", "main"), ("main", "consent")])
+def test_a_second_remove_is_news_to_whoever_restored_after_the_first(store, n, main, fork, source, into):
+    main.remove(["a"])
+    again = fork(n.consent).remove(["a"])
+    assert (again.removed, again.unchanged) == (0, 1)
+    main.import_rows({"id": ["a"]}, restore=True)
+    with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
+        store.merge(getattr(n, source), getattr(n, into))
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+def test_the_revert_of_a_mistaken_remove_does_not_undo_a_later_one(store, n, main, was_restored):
+    mistake = main.remove(["a", "b"])
+    if was_restored:
+        main.import_rows({"id": ["a"]}, restore=True)
+    consent = main.remove(["a"])
+    with pytest.raises(Conflict, match="'a' was withdrawn") as refusal:
+        store.revert(mistake.id, n.main)
+    assert refusal.value.total == 1
+
+    store.revert(consent.id, n.main)
+    store.revert(mistake.id, n.main)
+    assert ids(store, n.main) == "abc"
+
+
+def test_each_of_several_removes_is_reverted_and_redone_by_itself(store, n, main):
+    store.revert(main.import_rows({"id": ["x"]}).id, n.main)
+    first, second = main.remove(["x"]), main.remove(["x"])
+    undone = store.revert(second.id, n.main)
+    assert withdrawn(store, n.main) == "x"
+    redone = store.revert(undone.id, n.main)
+    store.revert(first.id, n.main)
+    assert withdrawn(store, n.main) == "x"
+    store.revert(redone.id, n.main)
+    assert withdrawn(store, n.main) == ""
+
+
+def test_twin_removals_are_reverted_as_one(store, n, main, fork):
+    for job in n.one, n.two:
+        fork(job).remove(["a"])
+    first, _ = (store.merge(job, n.main) for job in (n.one, n.two))
+    assert store.revert(first.id, n.main).added == 1
+
+
 def test_many_ids_are_ruled_on_together(store, n, fork, main):
     many = [f"s{number}" for number in range(500)]
     store.revert(main.import_rows({"id": many[:200]}).id, n.main)

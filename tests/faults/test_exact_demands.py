@@ -118,7 +118,7 @@ def test_a_replace_starts_from_the_row_that_the_target_removed(story):
     rows = (story.do(story.start, "import", blocks={1: {"v": version}}) for version in (1, 2))
     ours, theirs = (story.do(each, "remove", blocks={1: None}) for each in rows)
     merge = story.do(ours, "merge", theirs)
-    restored = story.do(merge, "import", blocks={1: ROW}, replace=True)
+    restored = story.do(merge, "import", blocks={1: ROW}, replace=True, restore=True)
     assert dict(dict(story.model.commits[restored].state.scan())[1][""]) == ROW | {"v": 1}
 
 

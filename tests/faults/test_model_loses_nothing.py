@@ -69,11 +69,13 @@ class Branches:
         self.do("A", "import", {"payload": 0, "text": 0})
         self.heads = dict.fromkeys("ABC", self.heads["A"])
 
-    def do(self, branch, kind, given=None, replace=False):
+    def do(self, branch, kind, given=None, restore=False):
         """`given` is a row, a value, a merge's source, or the branch whose head is reverted."""
         step, head = next(self.steps), self.heads[branch]
         other = self.heads[given] if kind in ("merge", "revert") else None
-        change = Change(kind, Moment(str(step), step, step), {} if other else {0: given}, ["k"], replace)
+        change = Change(
+            kind, Moment(str(step), step, step), {} if other else {0: given}, ["k"], restore, restore=restore
+        )
         [outcome] = self.model.outcomes(change, head, other)
         if outcome.error:
             return outcome.error

@@ -121,13 +121,25 @@ def write_withdrawals(store):
     store.pin("clips", f"digest/clips/{store.snapshot('clips').digest()}")
 
 
+def write_notes(store):
+    """Each `remove` finds its row reverted already."""
+    main = store.branch("main")
+    job = main.import_rows({"id": ["x", "y"], "text": ["wrong"] * 2})
+    store.revert(job.id, "main", op_id="revert")
+    consent = store.create_branch("consent", "main")
+    consent.remove(["x"], op_id="remove")
+    store.create_branch("twice", "consent").remove(["x", "y"])
+    store.revert(store.create_branch("regretted", "main").remove(["x"]).id, "regretted")
+    store.create_branch("rerun", "main").import_rows({"id": ["x"], "text": ["right"]})
+
+
 def main(name):
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
         store = hedgerow.connect(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
-        writers += write_missed, write_again, write_elsewhere, write_withdrawals
+        writers += write_missed, write_again, write_elsewhere, write_withdrawals, write_notes
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))

@@ -57,6 +57,36 @@ def test_a_row_that_came_back_then_stays_and_merges(store):
     assert store.snapshot("consent").get(["back"])["text"].to_pylist() == ["newer"]
 
 
+@pytest.mark.parametrize("removal", ["consent", "twice"])
+@pytest.mark.parametrize("prefer", ["into", "source"])
+def test_a_remove_of_a_reverted_row_is_merged_as_any_other(tmp_path, removal, prefer):
+    store = unpacked("v4-notes", tmp_path)
+    with pytest.raises(Conflict, match="'x' was withdrawn on one side") as refusal:
+        store.merge(removal, "rerun")
+    assert refusal.value.total == 1
+    store.merge(removal, "rerun", prefer=prefer)
+    assert ("x" in keys(store, "rerun")) == (prefer == "into")
+
+
+def test_such_a_remove_refuses_the_revert_of_the_revert_until_it_is_reverted(tmp_path):
+    store = unpacked("v4-notes", tmp_path)
+    store.merge("consent", "main")
+    with pytest.raises(Conflict, match="'x' was withdrawn"):
+        store.revert(store.result("revert").id, "main")
+    undone = store.revert(store.result("remove").id, "main")
+    store.create_branch("redone", "main")
+    store.revert(undone.id, "redone")
+    with pytest.raises(Conflict, match="'x' was withdrawn"):
+        store.branch("redone").import_rows({"id": ["x"]})
+    assert store.revert(store.result("revert").id, "main").added == 2
+
+
+def test_such_a_remove_that_was_reverted_withdraws_nothing_where_it_is_merged(tmp_path):
+    store = unpacked("v4-notes", tmp_path)
+    store.merge("regretted", "main")
+    assert store.branch("main").import_rows({"id": ["x"], "text": ["right"]}).added == 1
+
+
 def test_rows_keep_their_keys_through_a_correction_and_lose_them_by_a_move(store):
     clips = store.branch("clips")
     clips.import_rows({"id": ["moved", "fixed"], "text": ["a", "b"]}, replace=True)

@@ -34,9 +34,7 @@ def unseen(merge, place):
 
 def note_remove(point, places):
     [head] = point.parents
-    for place in (each for each in places if not is_withdrawn(head, each)):
-        is_sure = not may_be_withdrawn(head, place)
-        point.withdrawals |= {Withdrawal(place, place not in head.state.cells, is_sure)}
+    point.withdrawals |= {Withdrawal(place, place not in head.state.cells) for place in places}
 
 
 def note_undo(point, places, is_sure=True):
@@ -52,8 +50,10 @@ def without_a_row(commit):
     places = (
         {each.place for each in commit.withdrawals} - before.state.cells.keys() - commit.state.cells.keys()
     )
-    was, now = ({place for place in places if may_be_withdrawn(each, place)} for each in (before, commit))
-    return was - now, now - was
+    sides = {place: (standing(before, place), standing(commit, place)) for place in places}
+    return {p for p, (was, now) in sides.items() if was > now}, {
+        p for p, (was, now) in sides.items() if was < now
+    }
 
 
 def note_revert(point):
@@ -62,13 +62,18 @@ def note_revert(point):
     note_undo(point, gone)
     note_remove(point, [place for place in freed if head.at(place)])
     for place in withdrew - head.state.cells.keys():
-        point.taken_back |= {
-            it for it in standing(head, place) & standing(point.undone, place) if it.found_no_row
-        }
+        made = standing(point.undone, place) - standing(point.undone.parents[0], place)
+        point.taken_back |= {it for it in standing(head, place) & made if it.found_no_row}
 
 
 def refusing_a_revert(head, undone):
-    """The ids that it would bring back though they were withdrawn since, or withdraw though they were given a row."""
-    lost = undone.parents[0].state.cells.keys() - undone.state.cells.keys()
-    since = {place for place in lost if may_be_withdrawn(head, place) and not may_be_withdrawn(undone, place)}
-    return since | (without_a_row(undone)[0] & head.state.cells.keys())
+    """The ids that it would bring back though they were withdrawn since, or withdraw though they were given a row.
+
+    Those that must refuse it, and those that may: the witness cannot tell a later removal from a twin.
+    """
+    must, may = without_a_row(undone)[0] & head.state.cells.keys(), set()
+    for place in undone.parents[0].state.cells.keys() - undone.state.cells.keys() - head.state.cells.keys():
+        if later := standing(head, place) - standing(undone, place):
+            is_news = any(each.found_no_row for each in later) or not may_be_withdrawn(undone, place)
+            (must if is_news else may).add(place)
+    return must, may

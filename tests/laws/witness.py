@@ -263,12 +263,13 @@ class Witness:
         require(not missed, "law 6: a revert lacks some of its commit", missed, point)
         now, wanted = head.state.cells, {place: old for place, (old, _) in changes.items()}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
-        since |= {place.name for place in withdrawn.refusing_a_revert(head, undone)}
+        must, may = ({place.name for place in each} for each in withdrawn.refusing_a_revert(head, undone))
+        since |= must
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
             nulls = {p.name for p in changes if p.column in self.mixed and now.get(p) == NULL}
-            require(named <= since | nulls, "law 6: a revert is refused", named, point)
+            require(named <= since | nulls | may, "law 6: a revert is refused", named, point)
             require(named != point.named or since <= named, "law 6: a conflict omits a cell", since, point)
             return point
         require(not since, "law 6: a revert passes over a later change", since, point)

@@ -56,7 +56,13 @@ class Cell:
         return not self.standing and bool(self.withdrawals)
 
     def withdrawn(self, turn):
-        return self if self.is_withdrawn else self.removed(self.value, turn, withdraws=True)
+        return self.removed(self.value, turn, withdraws=True)
+
+    def is_withdrawn_since(self, then):
+        """A removal of the same row, made beside the reverted one, does not count."""
+        is_beside = then.is_withdrawn and not any(isinstance(it, Revision) for it in self.said - then.said)
+        later = self.withdrawals - then.withdrawals
+        return self.is_withdrawn and any(each.value is GONE or not is_beside for each in later)
 
     def is_revived_by(self, other):
         """Law 2: an id comes back only through someone who saw its withdrawal."""
@@ -293,18 +299,17 @@ class Content:
         changed, clashes = {}, set()
         for place in after.cells:
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
-            is_freed = before.cell(place).is_withdrawn and not after.cells[place].is_withdrawn
+            old, new = before.cell(place).withdrawals, after.cells[place].withdrawals
             if was is made is GONE and cell.said:
-                if is_freed and cell.value is not GONE:
+                if old > new and cell.value is not GONE:
                     clashes.add(place)
-                elif is_freed:
+                elif old > new:
                     changed[place] = cell.withdrawn(turn)
-                elif cell.value is GONE and not before.cell(place).is_withdrawn:
-                    bare = after.cells[place].withdrawals & cell.about(GONE)
-                    changed[place] = cell | Cell(taken_back=frozenset(bare))
+                elif cell.value is GONE and old < new:
+                    changed[place] = cell | Cell(taken_back=frozenset((new - old) & cell.about(GONE)))
             if was in (made, cell.value):
                 continue
-            if cell.value != made or (cell.is_withdrawn and not after.cells[place].is_withdrawn):
+            if cell.value != made or cell.is_withdrawn_since(after.cells[place]):
                 clashes.add(place)
                 continue
             cell = cell if made is GONE else cell.removed(made, turn)

@@ -46,7 +46,8 @@ def written(ours, content, policy, removals):
     is_write = policy not in UNDOS
     new = rule(old, offer, policy, occasion(removals, is_write))
     if policy == "withdraw":
-        assert new.is_withdrawn() and (new == old) == old.is_withdrawn(), "law 2: it is not withdrawn"
+        assert new.is_withdrawn(), "law 2: it is not withdrawn"
+        assert new.withdrawals() > old.withdrawals(), "law 4: a removal is not new"
         assert merged(ours, number(new)) == number(new), "law 8: a branch conflicts with its ancestor"
     elif old.content == content:
         assert new == old, "law 4: a retry changes something"

@@ -8,6 +8,7 @@ from collections.abc import Collection
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit
@@ -15,6 +16,7 @@ from hedgerow.engine.cells import dating, lookup, rulings, stored_cells, timings
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Removal
 from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Version
@@ -25,8 +27,8 @@ from hedgerow.format.segment import AGAIN_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.util.tasks import offload
 
-_LAST_UNMARKED_FORMAT = 4
-_TAKEN_BACK = Switches("/removal reverted\t")
+LAST_UNMARKED_FORMAT = 4
+TAKEN_BACK = Switches("/removal reverted\t")
 """By their numbers, the segments of `AGAIN_PRODUCER` that a revert has undone."""
 _AGAIN = bytes(NAME_BYTES)
 """The name and the content of the withdrawal that such a segment stands for."""
@@ -47,6 +49,22 @@ def _is_withdrawn(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
     return cell.is_withdrawn(), stored_cells.encode(EMPTY)
 
 
+async def beyond(ones: list[Step], others: list[Step], count: int) -> tuple[Mask, pa.Array]:
+    """Where the ones have withdrawals that the others lack, and encoded cells of just those."""
+
+    def work(one: Cell, other: Cell, _: Namer) -> tuple[int, bytes]:
+        removals = {name: one.removals[name] for name in sorted(one.withdrawals() - other.withdrawals())}
+        return bool(removals), stored_cells.encode(Cell({}, removals, frozenset()))
+
+    ask = partial(rulings.for_each, work, ones, others, np.arange(count), count)
+    has_more, cells = await offload(count * rulings.WORK_BYTES, ask)
+    return has_more != 0, pa.array(cells, pa.binary())
+
+
+def steps_of(cells: pa.Array) -> list[Step]:
+    return [Step(np.arange(len(cells)), [Input("cell", cells)], lambda _, __, it: stored_cells.decode(it, 0))]
+
+
 async def read_rows(engine: Engine, version: Version, found: Found, claims: Claims) -> list[Step]:
     """The steps of those rows' cells, dated and marked."""
     return await marked(
@@ -59,7 +77,7 @@ async def marked(
 ) -> list[Step]:
     """The dated steps of a version's cells, and those that mark the withdrawals of earlier formats."""
     is_revised = found.revisions != 0
-    if not (is_revised.any() and await goes_back_to(engine, version, _LAST_UNMARKED_FORMAT)):
+    if not (is_revised.any() and await goes_back_to(engine, version, LAST_UNMARKED_FORMAT)):
         return steps
     work_bytes = int(np.count_nonzero(is_revised)) * rulings.WORK_BYTES
     unmarked = await offload(work_bytes, timings.unmarked_removals, steps, is_revised)
@@ -77,7 +95,7 @@ async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
     """Those of these times at which no withdrawal was made, unless it was marked."""
     entries = await engine.log.get(sorted(time for time in times if time > 0))
     headers = dict(zip(entries, await engine.segments.headers(entries.values()), strict=True))
-    old = [number for number, header in headers.items() if header.version <= _LAST_UNMARKED_FORMAT]
+    old = [number for number, header in headers.items() if header.version <= LAST_UNMARKED_FORMAT]
     made_by = zip(old, await writers(engine, np.array(old, np.int64) << POSITION_BITS), strict=True)
     return entries.keys() - {time for time, commit in made_by if not await _is_revert(engine, commit)}
 
@@ -108,11 +126,8 @@ def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
 async def _named_again(engine: Engine, version: Version, claims: Claims) -> I64:
     matches = (await lookup.probe_past(engine, version, claims)).spread()
     numbers = distinct(matches.numbers())
-    notes, taken_back = (
-        await old_notes(engine, numbers, await version.states(numbers)),
-        _TAKEN_BACK.on(version),
-    )
-    standing = [number for number in notes if str(number) not in taken_back]
+    notes = await old_notes(engine, numbers, await version.states(numbers))
+    standing = list(set(notes) - set(map(int, TAKEN_BACK.on(version))))
     return distinct(matches.queries[np.isin(matches.numbers(), standing)])
 
 
