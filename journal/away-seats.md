@@ -19,6 +19,8 @@ Each looser rule loses an acknowledged write with one bad disk. `tests/metadata/
 The first two are also planted in the real code, in `tests/metadata/test_away_seats.py`. Storms meet them in 2 and 3 seeds of 120.
 A prototype asked every intact report, those of away members too. Then, with two of five away, one that returned with its old seats held up a cold start that would have succeeded without it.
 
+The mark first took the term of its own election, which [lost a write on five members](bugs/a_late_mark_outranked_a_later_seat.md). It now keeps the term of the vacancy.
+
 ## When to vacate
 
 The prototype did so after 5 s of silence. That breaks a case which works without it: c is paused, b fails, c wakes, and a and c are a majority. The fault test does this, with pauses of up to 20 s.

@@ -16,13 +16,14 @@ from itertools import combinations, product
 import seat_model
 from seat_model import Election, State
 
+from hedgerow.metadata.messages import AWAY, VACANT
+
 RULES = {
     "committed": "a seat is marked away only once its vacancy is committed",
     "away": "a cold start does not skip a seat that is only vacant",
     "every report": "it skips one only if every sound report of the others says that it is away",
     "one vacant report": "the last two are not both left out, as if the latest seats were enough",
 }
-VACANT, AWAY = -1, -2
 
 
 class Model(seat_model.Model):
@@ -39,7 +40,8 @@ class Model(seat_model.Model):
         for term, letter in enumerate(self.past, 2):
             zone, last = self.zones[-1 - letter.isupper()], elections[-1]
             life = {"v": VACANT, "a": AWAY, "s": machines[zone].life, "n": None}[letter.lower()]
-            seats = tuple((term, life) if life and at == zone else seat for at, seat in enumerate(last.seats))
+            given = last.seats[zone][0] if life == AWAY else term, life
+            seats = tuple(given if life and at == zone else seat for at, seat in enumerate(last.seats))
             voters = frozenset(at for at in self.zones if seats[at][1] > 0 and seats[at] == last.seats[at])
             journal, is_last = (*last.journal, term), term > len(self.past)
             acked = frozenset() if is_last else voters
@@ -114,7 +116,9 @@ class Model(seat_model.Model):
                 if seat[1] > 0:
                     choices[zone].append((election.term, VACANT))
                 is_ripe = seat[1] == VACANT and any(it.seats[zone] == seat for it in committed)
-                if is_ripe or (seat[1] != AWAY and not self.keeps["committed"]):
+                if is_ripe:
+                    choices[zone].append((seat[0], AWAY))
+                elif seat[1] != AWAY and not self.keeps["committed"]:
                     choices[zone].append((election.term, AWAY))
             for seats in product(*choices):
                 yield election._replace(seats=seats)

@@ -68,7 +68,7 @@ class Election:
         seats, voters = self._latest_seats(), self._voters()
         for name, seat in self.leaving.items():
             if seats[name] == seat and name not in self.reports:
-                seats[name] = Seat(self.term, AWAY if seat.life == VACANT else VACANT)
+                seats[name] = Seat(seat.term, AWAY) if seat.life == VACANT else Seat(self.term, VACANT)
         return seats | {
             name: Seat(self.term, report.life)
             for name, report in self.reports.items()

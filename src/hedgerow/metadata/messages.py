@@ -19,8 +19,11 @@ class Seat(NamedTuple):
 
 
 NO_SEAT = Seat(0, 0)
-VACANT, AWAY = -1, -2
-"""In place of a life. A seat is first made vacant, and marked as away once that is committed."""
+VACANT, AWAY = -2, -1
+"""In place of a life. A seat is first made vacant, and marked as away once that is committed.
+
+The mark keeps the vacancy's term, so it counts before the vacancy, and never before a seat that was given since.
+"""
 Seats: TypeAlias = dict[str, Seat]
 """By zone. It is never changed in place."""
 

@@ -43,7 +43,8 @@ successor in the same way. If it stands for its zone in a cold start, its disk i
 A cold start that skips members still hears a majority, of which some are not bad, and each of those says that the
 skipped are away. So their vacancies were committed. The last of them was committed by the others alone, as was all
 since, unless one was seated again. But the first such term was voted for by a majority of the others too, and one of
-them that is not bad would know of it. So every committed batch and won term is known to a majority that is all heard.
+them that is not bad would know of it: only a later vacancy can take the place of that seat, and no mark of an earlier
+one. So every committed batch and won term is known to a majority that is all heard.
 
 Ticks, ranks and refusals only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively,
 and this code in a simulator.
