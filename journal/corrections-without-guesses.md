@@ -33,10 +33,7 @@ a NeMo manifest was taken for a dump of its own rows, and the empty `payload_sta
 ## Lengths
 
 `import/duration` was attached only where `duration` was missing or wrong, so a filter on either dropped a corpus. Now every clip has it, a part of a whole recording too.
-`Batches` had taken the key where a row has it, and else the column. After a new payload from Python the column is stale, and a batch of 20 s held 30 s. So by default it now takes the key alone, where a snapshot has it.
-That refuses a pin of 0.6.0 with both kinds of row, until it passes `duration="duration"`. We looked for a way to spare those: nothing that a reader sees says which release wrote a commit, or that a row's payload was replaced.
-
-The key comes in a commit after its rows, so the revert of an import's last commit undoes only lengths. One commit for both was not built: the engine joins keys only to rows that the branch has.
+`Batches` at first refused a row without it, and the key came in a commit of its own. [Both were wrong](lengths-with-their-rows.md).
 
 ## What it saved
 

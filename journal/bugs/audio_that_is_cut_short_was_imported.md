@@ -6,10 +6,10 @@
 
 **Cause.** A header that claimed more was taken for a misleading one, as a writer on a pipe leaves.
 
-**Fix.** A file that ends before an exact length is reported: WAV, FLAC, MP3 with a Xing header, AIFF, AU, CAF, SPHERE, RF64, MP4 and WebM. A size of 0, or of about 2 GiB or more, is a placeholder.
+**Fix.** A file that ends before an exact length is reported: WAV, FLAC, MP3 with a Xing header, AIFF, AU, CAF, SPHERE, RF64, Wave64, WMA, MP4 and WebM. A size of 0, or of about 2 GiB or more, is a placeholder.
 A FLAC file that is cut in its last frame has all its frame headers, so that frame's checksum is tested. Files from ffmpeg and sox, also through pipes, were all judged rightly.
 FLAC that `ffmpeg -c copy` took out of a longer file keeps its source's total, and is reported too. libsndfile fails on it.
 
-**Not caught.** Ogg, AAC, AMR, Wave64 and WMA.
+**Not caught.** Ogg, AAC and AMR, which state no length. A recorded stream ends as a torn file does. What is left is measured, and libsndfile read half an Ogg file to that length.
 
 **Test.** `tests/corpus/test_corpus_cut_short.py`.

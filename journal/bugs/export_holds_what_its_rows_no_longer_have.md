@@ -8,6 +8,7 @@
 
 **Fix.** `corpus/trimming.py` comes before every writer. It makes supervisions agree with the columns, drops alignments and custom fields that have the replaced words, and cuts each row to its place unless `--whole-recordings` is given.
 Storing the words once would have made every rerun of 0.6.0's imports conflict. Rewriting them in the importer would have missed corrections from Python.
+At first `-c custom` got past it, since the columns that show the replaced words were not read.
 
 **Not caught.** A copy in another column of the corpus, such as `normalized_text`, or in the `custom` of a row that is one supervision: nothing in that row says what its text was. An edit of `supervisions` alone is overruled by `text`.
 

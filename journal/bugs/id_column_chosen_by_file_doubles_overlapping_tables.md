@@ -8,4 +8,6 @@
 
 **Fix.** Each row keeps the id that the branch has for it, and a new row takes the column's. The import stops if a file has rows under their usual ids, and another whose usual id has a different value in the column. The rows that keep their usual ids are listed in memory, at about 250 bytes each.
 
-**Test.** `test_overlapping_tables_keep_the_id_of_each_clip` in `tests/corpus/test_corpus_upgraded_commands.py`.
+**Since 0.7.0** no row keeps its usual id despite the option: the import stops instead.
+
+**Test.** `test_an_id_column_gives_no_second_id_to_a_clip_of_the_branch` in `tests/corpus/test_corpus_upgraded_commands.py`.

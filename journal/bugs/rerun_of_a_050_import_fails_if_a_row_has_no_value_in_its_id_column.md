@@ -8,4 +8,6 @@
 
 **Fix.** Such a row keeps its usual id if the branch has it with no value too, and another row of its file matches by one. Null fields are now defaults like the others, which only rows that the branch knows go without. At first that made two files which correct different fields of one row contradict each other, so the check of repeats passes over them.
 
-**Test.** `test_a_row_with_no_value_keeps_its_usual_id_beside_rows_that_do` in `tests/corpus/test_corpus_upgraded_commands.py`, and the last three in `tests/corpus/test_corpus_corrections.py`.
+**Since 0.7.0** no row keeps its usual id despite the option: the import stops instead.
+
+**Test.** `test_an_id_column_gives_no_second_id_to_a_clip_of_the_branch` in `tests/corpus/test_corpus_upgraded_commands.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** A file keeps its format's ids if the branch has more of its rows under those, with the same value in the named column, than under that column's. It costs one more pass and two look-ups a row, only with the option and in these formats. That vote was wrong for [overlapping tables](id_column_chosen_by_file_doubles_overlapping_tables.md) and [removed rows](rerun_with_id_column_brings_back_a_removed_file.md), so each row is now decided alone.
 
-**Test.** `test_an_id_column_that_was_ignored_adds_nothing_on_a_rerun` in `tests/corpus/test_corpus_upgraded_commands.py`.
+**Since 0.7.0** no row keeps its usual id despite the option: the import stops instead.
+
+**Test.** `test_an_id_column_gives_no_second_id_to_a_clip_of_the_branch` in `tests/corpus/test_corpus_upgraded_commands.py`.

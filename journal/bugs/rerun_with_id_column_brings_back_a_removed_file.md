@@ -8,4 +8,6 @@
 
 **Fix.** A removed row counts too. Its value in the column is read from the commit before its removal, so another corpus with the same usual ids is still set apart. Where history does not say, the row keeps its usual id. It costs a look-up of removed ids, and a search of history for those found.
 
-**Test.** `test_an_id_column_keeps_out_a_table_whose_rows_were_all_removed` in `tests/corpus/test_corpus_upgraded_commands.py`.
+**Since 0.7.0** no row keeps its usual id despite the option: the import stops instead.
+
+**Test.** `test_an_id_column_gives_no_second_id_to_a_clip_of_the_branch` in `tests/corpus/test_corpus_upgraded_commands.py`.

@@ -1,6 +1,6 @@
 # The revert of a correction lacks the measured duration
 
-**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). Nothing is detached: a row's place is part of its payload, so the revert of the commit that moved it brings back all its keys. The new length is attached by a later commit, whose revert undoes only that. `test_the_revert_of_a_move_brings_back_the_keys`, in `tests/corpus/test_corpus_places.py`, replaces that test. What follows is of 0.6.0.
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). Nothing is detached: a row's place is part of its payload, so the revert of the commit that moved it brings back all its keys. The new length [lands in that commit](../lengths-with-their-rows.md). `test_the_revert_of_a_move_brings_back_the_keys`, in `tests/corpus/test_corpus_places.py`, replaces that test. What follows is of 0.6.0.
 
 **Found by** a model that tested the fix for a stale `import/duration`, which caused it.
 

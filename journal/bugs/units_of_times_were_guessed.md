@@ -6,9 +6,9 @@
 
 **Cause.** Up to 64 rows were tried against their audio in each unit, and the best fit won. A wrong unit often fits.
 
-**Fix.** The trial is gone. Whole numbers need a unit from their name, SpeechBrain's or NeMo's header, or `--times`. pandas writes integers beside a null as `500.0`, so those count as whole if most parts would last 50 s or more.
+**Fix.** The trial is gone. Whole numbers need a unit from their name, SpeechBrain's or NeMo's header, or `--times`. pandas writes integers beside a null as `500.0`, so those are whole too. At first they were only if most parts would last 50 s or more, which cut offsets of characters as seconds. The cost: a table of `4.0,6.0` needs `--times seconds`.
 SpeechBrain's header had been known only if the path had a digit, which the trial hid.
 
-**Not caught.** Offsets of characters that are written as `5.0`, and fractions of milliseconds that fit a long recording as seconds.
+**Not caught.** Fractions of milliseconds that fit a long recording as seconds.
 
 **Test.** `test_ambiguous_times_are_reported_and_an_option_settles_them`, in `tests/corpus/test_corpus_times.py`.

@@ -1,9 +1,12 @@
 """A clip and its length land in one commit, so no kill or revert parts them."""
 
-import pytest
-from corpora import encode, jsonl, ramp, wav, write
+import random
+from contextlib import suppress
 
-from hedgerow import InvalidInput
+import pytest
+from corpora import Lab, encode, jsonl, ramp, wav, write
+
+from hedgerow import Conflict, InvalidInput, NotFound
 from hedgerow.corpus import import_corpus, writes
 from hedgerow.service.messages import ImportRows
 
@@ -93,3 +96,28 @@ def test_a_request_with_other_keys_is_refused(store, n, keys):
     main = store.create_branch(n.main)
     with pytest.raises(InvalidInput):
         main._write(ImportRows(n.main, is_measured=True, op_id=n.op, author=""), {"id": ["a"]} | keys)
+
+
+@pytest.mark.parametrize("seed", [*range(3), 34])
+def test_no_history_leaves_a_clip_without_its_length(tmp_path, seed):
+    lab, rng, commits = Lab(tmp_path), random.Random(seed), []
+    lab.load({"t.csv": "id,wav\nz,r.wav\n", "r.wav": wav(0, 2)}, "t.csv")
+    store = lab.store
+    store.create_branch("job", "main")
+    for _ in range(40):
+        here, there = rng.sample(["main", "job"], 2)
+        ids, step = rng.sample("abc", 2), rng.choice(["import", "import", "remove", "revert", "merge"])
+        with suppress(Conflict, InvalidInput, NotFound):
+            if step == "import":
+                lines = (f"{id},r.wav,0.5,{rng.choice([1, 2])},{rng.choice('xy')}\n" for id in ids)
+                options = {each: rng.random() < 0.5 for each in ("replace", "restore", "whole_recordings")}
+                lab.load({"t.csv": "id,wav,start,end,text\n" + "".join(lines)}, "t.csv", here, **options)
+            elif step == "remove":
+                store.branch(here).remove(ids[:1])
+            elif step == "revert" and commits:
+                store.revert(rng.choice(commits[-4:]), here)
+            else:
+                store.merge(there, here, prefer=rng.choice([None, "into", "source"]))
+            commits.append(store.snapshot(here).id)
+        assert all(row.get(KEY) == row.get("end", 2.5) - 0.5 for row in rows(store, here).values())
+    assert store.check().findings == []

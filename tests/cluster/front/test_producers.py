@@ -118,3 +118,16 @@ def test_it_reruns_a_reverted_import_that_another_team_had_scored(root, team, n)
     by_the_other_team(root, n, n.scores, lambda on: on.attach("score", {"id": ["c"], "k": [5]}))
     root.revert(wrong.id, n.main)
     assert imports(n.second, "right").added == 2
+
+
+def test_it_merges_the_corrected_rerun_of_a_reverted_import_with_its_lengths(root, team, n, tmp_path):
+    with wave.open(str(tmp_path / "clip.wav"), "wb") as clip:
+        clip.setparams((1, 2, 8000, 0, "NONE", ""))
+        clip.writeframes(bytes(16000))
+    for job, text in (n.job, "helo"), (n.rerun, "hello"):
+        (tmp_path / "clip.txt").write_text(text)
+        team.create_branch(job, n.main)
+        import_corpus(team, tmp_path, job)
+        merge = team.merge(job, n.main)
+        assert root.snapshot(n.main).keys() == {"import/duration": 1, "score/k": 1}
+        root.revert(merge.id, n.main)

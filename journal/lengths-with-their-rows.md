@@ -1,0 +1,33 @@
+# Lengths with their rows
+
+**Problem.** `import/duration` came in a commit after its rows. Once every clip had it, a model that tested the importer found three faults:
+
+- The revert of an import's last commit undid only lengths. A correction stayed, with no length.
+- After the revert of a job's merge, its corrected rerun got no lengths, since the revert had removed those very values.
+- `Batches` refused every snapshot in which only some rows had the key, as most pins of 0.6.0 with two corpora do.
+
+## One commit
+
+| option | result |
+| --- | --- |
+| Write on a scratch branch, and merge | Not built. A merge suppresses what a write refuses, it would get past a protected branch, and a kill leaves the branch behind. |
+| Attach before the rows | Impossible: a key needs its row. |
+| Make the length a column | Not built. Every row of 0.6.0 would differ from its rerun. |
+| The request carries the keys, and one draft joins both (chosen) | `engine/writing/measures.py`, in the place of the importer's queue of keys and its retries. |
+
+A revert leaves the importer's values of audio that its commit brought. They follow from that audio, so they are right whenever it returns, and a rerun restores nothing.
+The first draft left them only where the row left too. In 2 of 40 random histories a merge had brought a hidden value, and its revert on the other branch took a length that showed.
+
+The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report still counts rows.
+6,000 clips of 54 KB took 3.8 and 3.2 s against 0.6.0's 5.0 and 3.2, and their rerun 2.8 and 3.1 s against 2.9 and 2.4, on three busy cores.
+
+## A row with no length
+
+| option | result |
+| --- | --- |
+| Trust its `duration`, as 0.6.0 did | After a new payload from Python, a batch of 20 s held 30 s. |
+| Refuse it | Broke released programs on mixed pins. |
+| Measure its payload while planning | Not built. It reads all the audio, and would change the order of runs that resume. |
+| Refuse it only if an earlier payload had the key and the same `duration` (chosen) | A row's revision lists its earlier payloads, so this costs one request for each window that has such rows. |
+
+A row that was never measured is trusted, since its `duration` is all that its writer said. A copy has no earlier payloads, so there a left-over `duration` is trusted too.
