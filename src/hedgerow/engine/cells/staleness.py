@@ -38,11 +38,17 @@ async def among(engine: Engine, version: Version, rows: I64, stored: Mapping[str
     async for key, where in pace.each(stored.items()):
         bases = await value_revisions.bases_at(engine.segments, key, where)
         if (name := bases.tobytes()) not in judged:
-            judged[name] = stale = np.zeros(len(rows), bool)
-            if len(at := np.flatnonzero(bases)):
-                stale[at] = await _have_changed(engine, version, rows[at], bases[at], bases[at] != where[at])
+            judged[name] = await of_bases(engine, version, rows, bases, bases != where)
         found[key] = judged[name]
     return found
+
+
+async def of_bases(engine: Engine, version: Version, rows: I64, bases: I64, are_copies: Mask) -> Mask:
+    """The same for values with these bases. Those that are no copies were computed for these very rows."""
+    stale = np.zeros(len(rows), bool)
+    if len(at := np.flatnonzero(bases)):
+        stale[at] = await _have_changed(engine, version, rows[at], bases[at], are_copies[at])
+    return stale
 
 
 async def _have_changed(engine: Engine, version: Version, rows: I64, bases: I64, are_copies: Mask) -> Mask:

@@ -136,6 +136,8 @@ class Draft:
         """That of the values which it stores."""
         self.reverted = ""
         self.restores_bases = False
+        self.spare_bases: list[tuple[str, str, I64, I64]] = []
+        """For a producer, a key and some rows, the bases of the equal values that a merge did not keep."""
         self.reverts: dict[str, str] = {}
         self.written: dict[int, Segment] = {}
         self._stored: dict[int, Types] = {}
@@ -178,6 +180,7 @@ class Draft:
         self.moves.came += part.moves.came
         self.moves.carried |= part.moves.carried
         self.changed |= part.changed
+        self.spare_bases += part.spare_bases
         self.superseded |= part.superseded
         self.revises_rows |= part.revises_rows
         self.written |= part.written

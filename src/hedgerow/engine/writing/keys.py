@@ -173,7 +173,7 @@ class _Join:
         if len(left := np.flatnonzero(await self._take_short_cuts())):
             await self._rule(left)
         if ours.bases.any() or theirs.bases.any():
-            self._settle_bases(is_offered & self.equal & self.keeps_ours)
+            self._settle_bases(is_offered & self.equal & (self.keeps_ours | self.takes_theirs))
 
     async def count(self) -> None:
         """The values of a row that comes or leaves are counted with it, by `moves`."""
@@ -231,16 +231,27 @@ class _Join:
         return [*found, self._patch(np.flatnonzero(wanted & ~self.keeps_ours & ~takes), None)]
 
     def _settle_bases(self, are_equal: Mask) -> None:
-        """A value comes with its basis. Where a merge keeps an equal one, it keeps the later basis.
+        """A value comes with its basis. A merge gives an equal one the later basis, and notes the other as a spare.
 
         If only that changes, the revision is stored again as a copy.
+        A value that has no basis gains one only with a new revision.
         """
-        ours, theirs = self.ours.bases, self.theirs.bases
-        is_later = (self.is_changed & self.is_theirs) | (theirs > ours) if self.offer.source else self.renews
+        ours, theirs, is_later = self.ours.bases, self.theirs.bases, self.renews
+        if self.offer.source:
+            is_later = (self.is_changed & self.is_theirs) | (
+                (theirs > ours) & (self.is_changed | (ours != 0))
+            )
         is_renewed = are_equal & is_later & (theirs != ours)
         self.bases = np.where(self.takes_theirs | is_renewed, theirs, ours * self.keeps_ours)
         self.is_changed |= is_renewed
         self.is_theirs &= self.bases == theirs
+        if self.offer.source and len(
+            at := np.flatnonzero(are_equal & (ours != theirs) & (np.minimum(ours, theirs) > 0))
+        ):
+            spare = (ours + theirs - self.bases)[at]
+            self.draft.spare_bases.append(
+                (self.offer.producer, self.key, self.offer.rows[self.at[at]], spare)
+            )
 
     async def _take_short_cuts(self) -> Mask:
         """Settle the cells for which the ruling is known without their pasts. Returns the others."""
