@@ -10,6 +10,7 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict, EnrichmentReport
+from hedgerow.client.reading import stale as asking
 from hedgerow.engine.cells import derived
 from hedgerow.engine.reading import stale as stale_module
 from hedgerow.engine.reading import suspects
@@ -41,6 +42,11 @@ def stale(store, producer="norm", on="main", key="text"):
 
 def value(store, column="norm/text", on="main"):
     return store.snapshot(on).get(["a"], [column])[0][0].as_py()
+
+
+def note_every_search(monkeypatch):
+    monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
+    monkeypatch.setattr(asking, "reads_may_note", lambda _: True)
 
 
 def test_a_chain_converges_one_producer_at_a_time_and_a_pin_stays(store):
@@ -115,7 +121,7 @@ def test_values_that_a_revert_brings_from_a_deleted_branch_outlast_a_collection(
 
 
 def test_a_value_from_a_branch_that_missed_a_correction_is_stale(store, monkeypatch):
-    monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
+    note_every_search(monkeypatch)
     store.create_branch("work", source="main")
     correct(store, "new")
     run(store, where="id == 'b'")
@@ -135,6 +141,83 @@ def test_rival_refreshes_conflict_unless_they_agree(store):
         store.merge("other", "main")
     store.merge("other", "main", prefer="source")
     assert (value(store), stale(store)) == ("New", [])
+
+
+def correct_both(store, text, on):
+    correct(store, text, on)
+    store.branch(on).import_rows({"id": ["a"], "text": [text]}, replace=True)
+
+
+@pytest.mark.parametrize("column", ["text", "asr/text"])
+@pytest.mark.parametrize("order", [("main", "work"), ("work", "main")])
+@pytest.mark.parametrize("corrected", ["main", "work"])
+def test_one_value_from_two_inputs_is_fresh_with_the_input_that_stands(store, column, order, corrected):
+    store.create_branch("work", source="main")
+    correct_both(store, "Old", corrected)
+    for name in order:
+        run(store, column=column, on=name)
+    for source, into in ("work", "main"), ("main", "work"):
+        store.merge(source, into)
+        assert (value(store, on=into), stale(store, on=into)) == ("OLD", [])
+    assert [each.state for each in store.history("main", "a") if each.producer == "norm"].count(
+        "current"
+    ) == 1
+    correct_both(store, "new", "main")
+    assert stale(store) == ["a"]
+
+
+@pytest.mark.parametrize("prefer", ["into", "source"])
+def test_one_value_from_rival_inputs_is_fresh_whichever_is_preferred(store, prefer):
+    run(store), store.create_branch("work", source="main")
+    for name, text in ("main", "Old"), ("work", "oLd"):
+        correct(store, text, on=name), run(store, on=name)
+    store.merge("work", "main", prefer=prefer)
+    assert stale(store) == []
+
+
+def test_a_merged_revert_of_a_correction_and_its_equal_result_leaves_nothing_stale(store):
+    run(store), store.create_branch("work", source="main")
+    correct(store, "Old", on="work"), run(store, on="work")
+    merge = store.merge("work", "main")
+    store.create_branch("undo", source="main")
+    store.revert(merge.id, on="undo")
+    store.merge("undo", "main")
+    assert stale(store) == []
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False], ids=["after a run", "beside a run"])
+def test_a_merge_leaves_a_value_that_was_attached_directly_untracked(store, is_confirmed):
+    store.create_branch("work", source="main")
+    run(store, column="text", on="work")
+    if is_confirmed:
+        store.merge("work", "main")
+        store.branch("main").detach("norm", ids=["a"])
+    store.branch("main").attach("norm", {"id": ["a"], "text": ["OLD"]}, replace=True)
+    store.branch("work").import_rows({"id": ["a"], "text": ["new"]}, replace=True)
+    store.merge("work", "main")
+    assert (run(store, column="text"), value(store)) == (EnrichmentReport(0, 0), "OLD")
+
+
+@pytest.mark.parametrize("is_protected", [True, False])
+def test_a_value_that_a_branch_detached_and_computed_is_tracked_after_the_merge(store, is_protected):
+    store.branch("main").attach("norm", {"id": ["a"], "text": ["OLD"]})
+    store.create_branch("work", source="main").detach("norm")
+    run(store, on="work"), correct(store, "new")
+    if is_protected:
+        store.protect("main")
+    store.merge("work", "main")
+    assert stale(store) == ["a"]
+
+
+def test_only_a_run_leaves_a_check_in_a_folder(store, monkeypatch):
+    """A read that wrote would wait for any writer."""
+    monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
+    run(store)
+    store.branch("main").import_rows({"id": ["a"], "lang": ["de"]}, replace=True)
+    note, noted = derived.note, []
+    monkeypatch.setattr(derived, "note", lambda *args: noted.append(args) or note(*args))
+    assert (stale(store), store.snapshot("main").stale_counts(), noted) == ([], {}, [])
+    assert (run(store), len(noted)) == (EnrichmentReport(0, 0), 1)
 
 
 def test_a_value_whose_input_was_detached_waits_for_it(store):
@@ -197,7 +280,7 @@ def test_a_search_looks_only_at_what_came_since_the_last_run(embedded, monkeypat
 
 
 def test_branches_that_come_and_go_leave_the_trunk_its_check(store, monkeypatch):
-    monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
+    note_every_search(monkeypatch)
     monkeypatch.setattr(derived, "_MOST_CHECKS", 3)
     since, checks = suspects.since, []
     monkeypatch.setattr(suspects, "since", lambda *args: checks.append(args[2]) or since(*args))

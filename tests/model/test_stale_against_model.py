@@ -13,6 +13,7 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict, HedgerowError, InvalidInput, NotFound
+from hedgerow.client.reading import stale as asking
 from hedgerow.engine.reading import stale
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", 8))
@@ -94,10 +95,23 @@ class History:
     def merge(self, source, into):
         has_all = self.store.snapshot(into).id in {commit.id for commit in self.store.log(source)}
         is_whole = not any(commit.is_subset for commit in self.store.log(source))
+        before = self.late_values(into)
         commit = self.store.merge(source, into, prefer=self.random.choice([None, "into", "source"]))
+        for cell, is_stale in self.late_values(into).items():
+            assert before.get(cell, True) or not is_stale, "neither the value nor its input changed"
         if has_all and is_whole and not any(each.reverted for each in self.store.log(source, merged=True)):
             assert self.check(self.store.snapshot(into)) == self.check(self.store.snapshot(source))
         return commit
+
+    def late_values(self, name):
+        """Whether each is stale, by its row's payload, its input and itself."""
+        snapshot = self.store.snapshot(name)
+        rows, found = rows_of(snapshot), ids(snapshot.stale("late", "k"))
+        return {
+            (row["id"], row["payload"], row["asr/k"], row["late/k"]): row["id"] in found
+            for row in rows
+            if row["has"] >= {"asr/k", "late/k"}
+        }
 
     def enrich(self, name, producer):
         before, salt, seen = self.store.snapshot(name), self.random.randrange(2), []
@@ -168,6 +182,7 @@ class History:
 def test_stale_values_are_those_whose_inputs_differ(tmp_path, monkeypatch, seed):
     """Odd seeds note a check after every search. The end is checked again in a backup, with nothing in memory."""
     monkeypatch.setattr(stale, "WORTH_NOTING", 0 if seed % 2 else 1 << 30)
+    monkeypatch.setattr(asking, "reads_may_note", lambda _: True)
     monkeypatch.setattr(stale, "PAGE_ROWS", 2)
     history = History(store := hedgerow.connect(tmp_path / "store"), seed)
     history.run()

@@ -18,6 +18,8 @@ from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.service import messages
 
 IDS = [f"s{i}" for i in range(4)]
+FLAT = "flat"
+"""A producer that gives one value for every input, so that merges must choose between bases."""
 
 
 async def rows_at(process, ref):
@@ -29,7 +31,7 @@ async def rows_at(process, ref):
 
 
 async def stale_at(process, commit, producer):
-    found = await process.request(FindStale(commit, producer, ("k",), with_ids=True))
+    found = await process.request(FindStale(commit, producer, ("k",), with_ids=True, may_note=True))
     return sorted(found["id"].to_pylist())
 
 
@@ -48,7 +50,12 @@ class StaleHistory(History):
                 continue
             for producer in model.INPUTS:
                 assert await stale_at(process, commit.id, producer) == model.stale(rows, producer)
-            if isinstance(request, messages.Attach) and request.policy == "fill":
+            flat = await stale_at(process, commit.id, FLAT)
+            for row in (row for row in rows if f"{FLAT}/k" in row["has"] and row["id"] not in flat):
+                assert (row["id"], row.get("asr/k")) in self.flattened, (
+                    "it is fresh for an input that it never had"
+                )
+            if isinstance(request, messages.Attach) and request.policy == "fill" and request.producer != FLAT:
                 _, before = await rows_at(process, commit.parents[0])
                 changed = [
                     old["id"]
@@ -64,6 +71,7 @@ class StaleStory(Story):
     def __init__(self, world):
         super().__init__(world)
         self.history = StaleHistory(world, self.processes)
+        self.history.flattened = set()
 
     async def worker(self, name):
         history, random = self.history, self.random
@@ -73,6 +81,8 @@ class StaleStory(Story):
             await history.branch(branch, "main")
             for _ in range(random.randint(2, 6)):
                 self.note(await self.write(random.choice([branch, "main"]), tries=tries))
+                with suppress(Unavailable, NotFound):
+                    await self.flatten(random.choice([branch, "main"]), tries=tries)
                 await self.rest(0.1)
             if random.random() < 0.7:
                 policy = random.choice(["merge", "into", "source"])
@@ -96,6 +106,13 @@ class StaleStory(Story):
                     return await history.do(messages.Revert, random.choice(self.commits[-8:]), branch, **how)
         with suppress(Unavailable, NotFound):
             return await self.fill(branch, random.choice(list(model.INPUTS)), **how)
+
+    async def flatten(self, branch, **how):
+        commit, rows = await rows_at(self.random.choice(self.processes), branch)
+        if rows := [row for row in rows if "asr/k" in row["has"]]:
+            self.history.flattened |= {(row["id"], row["asr/k"]) for row in rows}
+            data = pa.Table.from_pylist([{"id": row["id"], "k": "flat"} for row in rows])
+            await self.history.do(messages.Attach, branch, FLAT, "fill", commit, ("asr/k",), data=data, **how)
 
     async def fill(self, branch, producer, **how):
         """It offers every row that has the inputs, so the store must tell which to take."""

@@ -244,6 +244,8 @@ class FindStale(Request[Stale], frozen=True):
     keys: tuple[str, ...]
     start: Position = 0
     with_ids: bool = False
+    may_note: bool = False
+    """Whether the search may leave a check in the refs."""
 
 
 class Gaps(msgspec.Struct, frozen=True, array_like=True):

@@ -77,7 +77,7 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
 
 def _has_stale(session: Session, scope: Scope, producer: str, keys: tuple[str, ...]) -> bool:
     return scope.may_be_stale and any(
-        len(rows) for _, rows in stale.pages(session, scope.commit, producer, keys)
+        len(rows) for _, rows in stale.pages(session, scope.commit, producer, keys, is_run=True)
     )
 
 
@@ -129,7 +129,8 @@ class _Worker:
         job = self._job
         with suppress(Unavailable, NotFound):
             if (end := self._session.call(protocol.GetScope(job.trunk, job.producer, job.keys))).may_be_stale:
-                stale.counts(self._session, end.commit, [key_column(job.producer, key) for key in job.keys])
+                for _ in stale.pages(self._session, end.commit, job.producer, job.keys, is_run=True):
+                    pass
 
     def _stop(self) -> None:
         self._computer.stopping = True
@@ -193,7 +194,7 @@ class _Worker:
         """The other surveys find the rows that also lack a key."""
         job = self._job
         page, found = self._session.exchange(
-            protocol.FindStale(survey.commit, job.producer, job.keys, survey.start)
+            protocol.FindStale(survey.commit, job.producer, job.keys, survey.start, may_note=True)
         )
         assert found is not None
         addresses = found[ADDRESS].filter(found[protocol.WHOLE]).to_numpy()

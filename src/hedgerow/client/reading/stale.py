@@ -10,12 +10,24 @@ from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import FindStale, Stale
 
 
+def reads_may_note(session: Session) -> bool:
+    """On a folder, a write would wait for the writers, and take their turn from another host."""
+    return session.is_remote
+
+
 def pages(
-    session: Session, commit: str, producer: str, keys: Sequence[str], with_ids: bool = False
+    session: Session,
+    commit: str,
+    producer: str,
+    keys: Sequence[str],
+    *,
+    with_ids: bool = False,
+    is_run: bool = False,
 ) -> Iterator[tuple[Stale, pa.Table]]:
+    may_note = is_run or reads_may_note(session)
     start: int | None = 0
     while start is not None:
-        page, rows = session.exchange(FindStale(commit, producer, tuple(keys), start, with_ids))
+        page, rows = session.exchange(FindStale(commit, producer, tuple(keys), start, with_ids, may_note))
         assert rows is not None
         yield page, rows
         start = page.rest

@@ -25,7 +25,7 @@ WORTH_NOTING = 64
 """A check is noted if it saves the next search this many segments and rows."""
 _MOST_NOTED_ROWS = 1 << 20
 _NOTE_SECONDS = 1.0
-"""A read does not wait longer for a writer that holds the metadata."""
+"""A search does not wait longer for the refs."""
 
 
 class Page(NamedTuple):
@@ -54,7 +54,9 @@ def may_be_any(
     return bool(set(_derived_keys(record, version, producer, keys)).difference(*fresh))
 
 
-async def page(engine: Engine, commit_id: Pointer, producer: str, keys: Sequence[str], start: int) -> Page:
+async def page(
+    engine: Engine, commit_id: Pointer, producer: str, keys: Sequence[str], start: int, may_note: bool
+) -> Page:
     version = await engine.commits.version(commit_id)
     keys_exist = any(version.count(key_column(producer, key)) for key in keys)
     record = await derived.get(engine, producer) if keys_exist else Derived()
@@ -72,7 +74,7 @@ async def page(engine: Engine, commit_id: Pointer, producer: str, keys: Sequence
     found = await staleness.among(engine, version, rows, {key: stored[key] for key in wanted})
     is_stale = np.logical_or.reduce(list(found.values()))
     are_whole = np.logical_and.reduce([where[is_stale] != 0 for where in stored.values()])
-    if search.judged_to == start:
+    if may_note and search.judged_to == start:
         search.stale.append(rows[is_stale])
         search.judged_to = rest if sum(map(len, search.stale)) <= _MOST_NOTED_ROWS else None
         if rest is None:
@@ -118,7 +120,7 @@ async def _note(
 ) -> None:
     stale, search.stale = np.concatenate(search.stale), []
     if search.suspects.segments + len(search.suspects.rows) - len(stale) >= WORTH_NOTING and not engine.role:
-        with suppress(HedgerowError):  # The reader may be unable to write.
+        with suppress(HedgerowError):  # It is only a cache.
             await derived.note(
                 engine, producer, keys, await derived.place_of(engine, commit_id), stale, search.checks
             )

@@ -56,7 +56,9 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
 @handler
 async def find_stale(engine: Engine, request: protocol.FindStale) -> tuple[protocol.Stale, pa.Table]:
     await version_at(engine, request.commit)
-    page = await stale.page(engine, request.commit, request.producer, request.keys, request.start)
+    page = await stale.page(
+        engine, request.commit, request.producer, request.keys, request.start, request.may_note
+    )
     found = {protocol.ADDRESS: page.rows, protocol.WHOLE: page.are_whole}
     if request.with_ids:
         found["id"] = await lookup.ids_at(engine, page.rows)
