@@ -21,3 +21,6 @@ A hang in the index's or the leases' own threads, or in a page fault that holds 
 - To give up at once when the lock's holder is stopped would make a large import store its data again at every retry.
 
 **Test.** `tests/client/test_hung_folder.py`.
+
+**Left by the first fix,** and found by a model that tested it. A hang in the threads of the index or the leases was not seen: those now count as waiting while their thread does not run, since their work may rightly be long.
+And `gc` and `check` never ended, since each "not yet" started the timeout again. That answer is now withheld while the disk keeps something waiting. A hang of the working files in `TMPDIR` is still not seen.

@@ -9,3 +9,6 @@
 **Fix.** [Its commits now fail](collection_of_040_erases_audio_that_050_wrote.md), and a round begins with one.
 
 **Test.** `tests/storage/test_earlier_releases.py`.
+
+**It came back** with [generations](../a-generation-for-each-turn.md), on a shared mount: only the new generation got the trigger, and the old process went on with the file that it had open. The file that is left now gets it too.
+A process of 0.3.0 on *another* host shares no index, and sees no trigger, as under 0.6.0. Stop it before upgrading.

@@ -1,6 +1,6 @@
 # A snapshot at a past time changed later
 
-**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
+**Ended,** or answered otherwise, by [seals that every writer heeds](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that tested the core.
 

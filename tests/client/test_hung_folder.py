@@ -15,7 +15,9 @@ import hedgerow
 from hedgerow.client.local import embedded
 from hedgerow.enrich import folder as leases
 from hedgerow.index import workshop
+from hedgerow.service import messages
 from hedgerow.storage import byte_locks, sqlite_files, stalls
+from hedgerow.storage.folder import FolderObjects
 from hedgerow.util.tasks import Batcher
 
 
@@ -86,6 +88,24 @@ def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, wher
                     store.enrich, "main", "p", ["k"], lambda rows: {"id": rows["id"], "k": [1]}
                 )
             assert "does not answer" in str(call.exception(60))
+        finally:
+            is_thawed.set()
+
+
+@pytest.mark.parametrize("name", ["gc", "check"])
+def test_so_does_one_that_asks_again_and_again_for_its_answer(tmp_path, monkeypatch, name):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
+    store, is_thawed, real = (
+        hedgerow.connect(tmp_path, timeout=1.5),
+        threading.Event(),
+        FolderObjects.list_epochs,
+    )
+    monkeypatch.setattr(FolderObjects, "list_epochs", lambda self: is_thawed.wait() and real(self))
+    for request in messages.Collect, messages.Check:
+        monkeypatch.setattr(request, "least_timeout", 0)
+    with ThreadPoolExecutor() as pool:
+        try:
+            assert "does not answer" in str(pool.submit(getattr(store, name)).exception(30))
         finally:
             is_thawed.set()
 

@@ -22,6 +22,7 @@ from hedgerow.service.errands import serve_with_help
 from hedgerow.service.messages import (
     AcceptRefs,
     BarTries,
+    Check,
     Collect,
     DeleteBranch,
     DeleteBranches,
@@ -55,7 +56,12 @@ class Embedded:
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
-        return run(self._serve(request, data), watch=Watch(self._path, deadline))
+        watch = Watch(self._path, deadline)
+        while True:
+            answer = run(self._serve(request, data), watch=watch)
+            # "Not yet" would start the caller's timeout again.
+            if not (isinstance(request, Collect | Check) and answer[0] is None and watch.is_waiting()):
+                return answer
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         used = _used.setdefault(os.getpid(), {})

@@ -24,6 +24,9 @@ class Watch:
         self._loop_seconds = 0.0
         self._stalled_looks = 0
 
+    def is_waiting(self) -> bool:
+        return stalls.longest(self._folder)[0] >= _LEAST_SECONDS
+
     def look(self, loop: asyncio.AbstractEventLoop, loop_thread: int) -> None:
         """Raises `Unavailable` once time is up. The loop reads files too: if it is woken and does not run, it hangs."""
         now, loop_seconds = time.monotonic(), time.clock_gettime(time.pthread_getcpuclockid(loop_thread))
