@@ -18,7 +18,7 @@
 A revert leaves the importer's values of audio that its commit brought. They follow from that audio, so they are right whenever it returns, and a rerun restores nothing.
 The first draft left them only where the row left too. In 2 of 40 random histories a merge had brought a hidden value, and its revert on the other branch took a length that showed.
 
-The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report still counts rows.
+The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report leaves them out.
 6,000 clips of 54 KB took 3.8 and 3.2 s against 0.6.0's 5.0 and 3.2, and their rerun 2.8 and 3.1 s against 2.9 and 2.4, on three busy cores.
 
 ## A row with no length

@@ -68,7 +68,7 @@ def test_a_restore_on_a_protected_trunk_brings_the_length_and_the_keys(store, n,
     store.protect(n.main)
     store.create_branch(n.job, n.main)
     assert [problem.id for problem in load(table, n.job, replace=True).problems] == ["a"]
-    assert load(table, n.job, restore=True).added == 1
+    assert load(table, n.job, restore=True).added == 2  # the row and its key
     store.merge(n.job, n.main)
     assert rows(store, n.main) == before
 

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
+from hedgerow.api.column_names import IMPORTER
 from hedgerow.client.op_ids import signed
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
 from hedgerow.corpus.corrections import corrections, require_same_spelling, without_defaults, without_guesses
@@ -114,7 +115,10 @@ def import_corpus(
         for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
             tally.leave_out(chunk.problem(row, _WITHDRAWN if sample in gone else _CAUSES[replace]))
         written = sum(map(len, batch)) - len(left)
-        _count(tally, commits, written, added=written - sum(commit.unchanged for commit in commits))
+        added = written - sum(commit.unchanged for commit in commits)
+        if replace and added < sum(commit.added for commit in commits):
+            added += sum(_keys_brought_back(store, commit) for commit in commits)
+        _count(tally, commits, written, added)
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
     with Pool(writers, "hedgerow-write") as pool:
@@ -237,6 +241,12 @@ def _by_columns(batch: list[Chunk]) -> Iterator[pa.Table]:
     for chunk in batch:
         groups.setdefault(frozenset(chunk.table.column_names), []).append(chunk)
     return map(_concat, groups.values())
+
+
+def _keys_brought_back(store: Store, commit: Commit) -> int:
+    """A report counts them with their rows, and leaves out what the import itself measured."""
+    returned = (pc.field("producer") != IMPORTER) & (pc.field("change") == "added")
+    return sum(len(batch.filter(returned)) for batch in store.diff(commit.parents[0], commit.id))
 
 
 def _count(tally: Tally, commits: list[Commit], rows: int, added: int) -> None:
