@@ -28,9 +28,11 @@ The prototype did so after 5 s of silence. That breaks a case which works withou
 No rule serves in both. If a and c may write without b's consent, then b cannot tell a's plain restart from one in which a wrote with c and then got an old disk. So the choice is only of when to change from one risk to the other.
 
 - **The node has ended.** Its machine refuses connections to the supervisor, which held the witness. The member will be no voter when it returns, so vacating costs nothing, and is done at once.
+- **Its process does not come back.** On a read-only disk the supervisor lives, and the journal fails at each start. We first took that for silence, so on three real nodes a restart of another, 10 s later, stopped the cluster until the disk was mended.
+  The seat is now vacated if the journal's own port is refused after 3 s of silence. A journal that takes longer than that to load its files is seated again as a newcomer.
 - **It is silent.** It may be dead, paused or cut off. After 30 s a later restart of another seems likelier than its waking just as another fails. That is a judgement, and not measured.
 
-Neither signal is trusted for safety: in the model and the storms, any member is given up at any time.
+No signal is trusted for safety: in the model and the storms, any member is given up at any time.
 
 **Not built:** a node that stops cleanly could hand its witness to the others. That covers neither a crash nor a power cut, so it would be a second mechanism beside this one.
 

@@ -58,7 +58,7 @@ class Leadership:
         return {name: it.silence for name, it in self._others.items() if self._seats[name].life > 0}
 
     def give_up(self, name: str) -> None:
-        """Do not wait out the silence of a member that is known to have ended, with its witness."""
+        """Do not wait out the silence of a member that is known to have ended."""
         self._others[name].silence = AWAY_TICKS
 
     def leaving(self) -> Seats:

@@ -31,11 +31,15 @@ async def test_the_two_serve_on(rig):
     await rig.check("ab")
 
 
-@pytest.mark.parametrize("restarted", ["a", "ab"])
+@pytest.mark.parametrize("restarted, ended", [("a", "node"), ("ab", "node"), ("a", "journal")])
 @with_rig("abc", is_steady=True)
-async def test_whole_nodes_restart_beside_one_that_has_ended(rig, restarted):
+async def test_whole_nodes_restart_beside_one_that_has_ended(rig, restarted, ended):
     await rig.serve()
-    rig.kill("c")
+    if ended == "node":
+        rig.kill("c")
+    else:  # To the others, this is as a journal that fails at each start.
+        rig.signal("c", signal.SIGSTOP)
+        os.kill(rig.pid("c", "journal"), signal.SIGKILL)
 
     async def know_that_it_is_away():
         return all([(await rig.member(name)).away == ["zone3"] for name in "ab"])
@@ -45,18 +49,22 @@ async def test_whole_nodes_restart_beside_one_that_has_ended(rig, restarted):
     rig.kill(restarted)
     await rig.serve("ab")
     await rig.write(5)
+    rig.kill(rig.processes.keys() & {"c"})
     await rig.serve()
     await rig.check()
 
 
 @with_rig("a")
-async def test_a_node_has_ended_only_with_its_supervisor(rig):
+async def test_a_member_has_not_ended_while_it_is_paused_or_may_be_restarting(rig):
     await rig.serve()
     rig.signal("a", signal.SIGSTOP)
+    node = rig.cluster.node("a")
+    assert not await has_ended(node, 20)
     os.kill(rig.pid("a", "journal"), signal.SIGKILL)
-    assert not await has_ended(node := rig.cluster.node("a"))
+    await eventually(lambda: has_ended(node, 20))
+    assert not await has_ended(node, 2)
     rig.kill("a")
-    assert await has_ended(node)
+    assert await has_ended(node, 0)
 
 
 @with_rig("abc")

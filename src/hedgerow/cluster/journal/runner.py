@@ -223,14 +223,14 @@ class Runner:
     def _look_for_the_silent(self) -> None:
         """At each tick of the first second, and then once a second."""
 
-        async def look(leadership: Leadership, zone: str) -> None:
-            if await has_ended(self._nodes[zone]):
+        async def look(leadership: Leadership, zone: str, ticks: int) -> None:
+            if await has_ended(self._nodes[zone], ticks * TICK_SECONDS):
                 leadership.give_up(zone)
 
         if leadership := self.member.replica.leadership:
             for zone, ticks in leadership.silences().items():
                 if ticks > 1 and (ticks < _SECOND_TICKS or not ticks % _SECOND_TICKS):
-                    spawn(look(leadership, zone))
+                    spawn(look(leadership, zone, ticks))
 
     def _every_second(self) -> None:
         for node in self._others():
