@@ -77,6 +77,15 @@ def test_a_revert_of_a_key_that_the_branch_never_had_is_refused_whatever_its_row
         assert witness.revert(head, job).outcome == "InvalidInput"
 
 
+def test_a_revert_does_not_pass_over_a_second_remove(tmp_path):
+    witness = Witness(hedgerow.connect(tmp_path))
+    row = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"A"]}))
+    first = witness.remove(row, ["a"])
+    second = witness.remove(first, ["a"])
+    assert witness.revert(second, first).named == {("a", None, None)}
+    assert witness.revert(witness.revert(second, second), first).outcome == row.outcome
+
+
 def test_a_refused_revert_names_each_row_and_value_that_changed_since(tmp_path):
     witness = Witness(hedgerow.connect(tmp_path))
 
