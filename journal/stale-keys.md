@@ -20,7 +20,9 @@ Values move. A merge copies them to a twin's row, a correction carries them alon
 So a patch has a column with each value's **basis**, the address at which it was computed. Only patches of computed values have it.
 
 - **An equal result** is stored as a copy of the revision with a new basis. The rules see no change, so there is one revision and the next producer stays fresh. A merge skips copies of what it has seen, so it had to learn to keep the later basis.
-- **The later basis is not always the fresh one.** If two branches get one value from different inputs, the merge may keep the basis of the input that lost. The value is then stale, and is computed once more. It cannot be wrongly fresh, since every basis is a real computation of that value.
+- **The later basis is not always the fresh one.** If two branches get one value from different inputs, the later may be that of the input that lost. At first that was accepted, as it costs one computation. A model that tested it showed that even a merged revert was then stale on the trunk and fresh on its branch.
+  So the merge notes the other basis, and takes it if only that is fresh once all inputs are joined. Guessing which input will win would repeat the merge rules, and keeping every basis would grow without bound.
+- **A value with no basis gains none from an equal one,** unless that brings a new revision. The first rule took the higher address, and none is 0. So an old branch could make a value stale that someone had since confirmed by hand.
 - **Attaching the stale value by hand changes nothing** (law 4), so it stays stale.
 
 ## Finding them
@@ -34,6 +36,8 @@ So a patch has a column with each value's **basis**, the address at which it was
 
 A search compares two trees, and reads the log entries of the segments that came since the check. So it grows with the merges since the last run or search, and not with those before.
 The worker that ends a pass searches once more, so that nobody goes over the run's own segments again.
+On a cluster any long search leaves a check, under any token: the node works it out from commits that never change, and a producer's checks take 64 KiB at most.
+On a folder only a run does. When reads did, `show` with six producers took 16 s instead of 1.5 s beside a paused writer.
 
 2,000 scattered rows were read at up to 2,000 different commits. None is opened if the index knows just one revision of the input from before the batch.
 
