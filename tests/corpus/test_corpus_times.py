@@ -54,8 +54,11 @@ def test_samples_are_counted_in_typed_tables_too(lab, name):
     assert spans(lab.load({}, times="samples")) == [(8000, 8000)]
 
 
-def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
-    table = "audio_filepath,offset,duration\nr.wav,1,1\n"
+@pytest.mark.parametrize(
+    "table",
+    ["audio_filepath,offset,duration\nr.wav,1,1\n", "path,begin_time,end_time,text_tn\nr.wav,1.0,2.0,HI\n"],
+)
+def test_a_toolkits_header_says_that_whole_numbers_are_seconds(lab, table):
     assert spans(lab.load({"t.csv": table, "r.wav": TALK})) == [(8000, 8000)]
 
 

@@ -50,6 +50,10 @@ _FILLERS = {
     *("time", "timestamp", "ts", "t", "in", "at", "pos", "position", "frame", "frames"),
     *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio"),
 }
+_HEADERS_IN_SECONDS = {  # NeMo's and GigaSpeech's, each known by another of its columns
+    "audio_filepath": ["offset", "duration"],
+    "text_tn": ["begin_time", "end_time"],
+}
 _CLOCK = re.compile(r"\s*(?:(\d{1,4}):)?(\d{1,4}):(\d\d(?:[.,]\d{1,9})?)\s*")
 _LAPSE = re.compile(r"PT(\d+(?:\.\d+)?)S")
 _OPEN_ENDS = (-1, "-1", "-1.0")
@@ -171,7 +175,7 @@ class TimeColumns:
         }
         self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in columns}
         self._usual_unit = "samples" if self._speechbrain else None
-        if "audio_filepath" in columns and self.names == ["offset", "duration"]:  # as NeMo has them
+        if any(self.names[:2] == times and own in columns for own, times in _HEADERS_IN_SECONDS.items()):
             self._usual_unit = "seconds"
         if self.start and not self.start.unit and "frame" in self.start.name.lower():
             self._usual_unit = "frames"
