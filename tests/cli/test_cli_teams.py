@@ -43,18 +43,19 @@ def test_close_names_are_offered(run):
     assert "'nigthly'. Did you mean 'nightly'?" in run("backup", "--to", "nigthly").stderr
 
 
-def test_a_copy_that_is_refused_names_the_cell(run):
-    lab = hedgerow.connect("corpus")
+def test_a_copy_of_work_that_the_receiver_had_detached_names_the_cell_at_its_merge(run):
+    lab, laptop = hedgerow.connect("corpus"), hedgerow.connect("laptop")
     (trunk := lab.create_branch("main")).import_rows({"id": ["e"]})
-    lab.pin("main", "v1")
-    run("copy", "v1", "--to", "laptop")
     trunk.attach("p", values := {"id": ["e"], "k": [1]})
     trunk.detach("p", ids=["e"])
-    hedgerow.connect("laptop").create_branch("work", "v1").attach("p", values)
-    lab.pin("main", "v2")
+    lab.pin("main", "v1")
+    run("copy", "v1", "--to", "laptop")
+    laptop.create_branch("work", "v1").attach("p", values)
+    laptop.pin("work", "v2")
+    assert run("copy", "v2", "--store", "laptop", "--to", "corpus").exit_code == 0
 
-    done = run("copy", "v2", "--to", "laptop")
-    assert (done.exit_code, done.stderr.splitlines()[-1]) == (EXIT_CONFLICT, "e  p/k")
+    done = run("merge", "v2", "--into", "main")
+    assert done.exit_code == EXIT_CONFLICT and "p/k of 'e'" in done.stderr
 
 
 def test_a_close_name_is_found_behind_a_large_family(run, monkeypatch):

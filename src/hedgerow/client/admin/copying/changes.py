@@ -8,7 +8,16 @@ import pyarrow.compute as pc
 
 from hedgerow.api.column_names import key_column
 from hedgerow.client.admin.copying import pasts
-from hedgerow.client.admin.copying.ids import NONE, Ids, kept_out, removed, revised, withdrawn
+from hedgerow.client.admin.copying.ids import (
+    NONE,
+    Ids,
+    compare,
+    kept_out,
+    removed,
+    revised,
+    with_one_payload,
+    withdrawn,
+)
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 
@@ -58,6 +67,8 @@ class Base(NamedTuple):
     """What the copy takes nothing of from this twin, be it shown or removed there."""
     removed: Ids
     """The other ids that the twin has removed."""
+    replaced: dict[str, Ids]
+    """Of the dropped samples: the rows (under "") and values that the pin has had, and has since replaced or detached."""
 
     @classmethod
     def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":
@@ -77,7 +88,21 @@ class Base(NamedTuple):
         for column in "", *pin.keys():
             out = kept_out(theirs, pin, rows | changes.values.get(column, NONE), column)
             dropped |= out - kept_out(ours, pin, out, column)
-        return cls(theirs, changes, dropped, there - dropped)
+        replaced = _replaced(source, ours, pin, (dropped & changes.earlier) - changes.lost)
+        return cls(theirs, changes, dropped, there - dropped, replaced)
+
+
+def _replaced(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:
+    """The pin has had what the base shows, if that is as it was where their pasts last met."""
+    if not ids:
+        return {}
+    differing = {column: compare(pin, base, ids, column)[0] for column in ("", *base.keys())}
+    replaced = defaultdict[str, Ids](lambda: NONE)
+    for commit, passing in pasts.meetings(store, base.id, pin.id, ids):
+        passing = with_one_payload(then := store.snapshot(commit), base, passing)
+        for column, each in differing.items():
+            replaced[column] |= (asked := each & passing) - compare(then, base, asked, column)[0]
+    return {column: each for column, each in replaced.items() if each}
 
 
 def takes_away(store: Store, old: str, new: str) -> bool:

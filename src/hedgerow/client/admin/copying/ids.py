@@ -121,6 +121,17 @@ def compare(old: Snapshot, new: Snapshot, ids: Ids, column: str = "") -> tuple[I
     return Ids.of(each[0] for each in found), Ids.of(each[1] for each in found)
 
 
+def with_one_payload(one: Snapshot, other: Snapshot, ids: Ids) -> Ids:
+    """Across stores: the rows that both show with the same payload, or with none."""
+
+    def same(part: pa.Table) -> pa.Table:
+        named = (each.session.fetch(NameCells(each.id, with_payloads=True), part) for each in (one, other))
+        a, b = (pa.table({"id": it["id"], "payload": it["payload"].fill_null(b"")}) for it in named)
+        return a.join(b, ["id", "payload"], join_type="left semi", use_threads=False)
+
+    return Ids.of(prefetch(same, ids.parts()))
+
+
 def _owner(column: str) -> tuple[str, str]:
     return producer_and_key(column) if column else ("", "")
 

@@ -4,6 +4,7 @@ The diffs say where to look. What is sent is what still differs there, so a reru
 """
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
 
@@ -12,7 +13,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.client.admin.copying.changes import Base
-from hedgerow.client.admin.copying.ids import NONE, Ids, compare, known, read, removed, shown, withdrawn
+from hedgerow.client.admin.copying.ids import (
+    NONE,
+    Ids,
+    compare,
+    kept_out,
+    known,
+    read,
+    removed,
+    shown,
+    with_one_payload,
+    withdrawn,
+)
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, odd_columns, row_columns
 from hedgerow.client.snapshot import Snapshot
@@ -40,9 +52,14 @@ class LaterCopy:
     def write(self) -> Snapshot:
         for base in self._bases:
             self._join(self._scratch.without(base.twin.id, base.dropped))
+        for base in self._bases:
+            self._repeat(base.twin, "", base.replaced.get("", NONE))
         self._take_away(self._work)
         rows = _union(base.changes.written | base.dropped for base in self._bases)
         self._write_rows(rows, self._work)
+        for base in self._bases:
+            for column in filter(None, base.replaced):
+                self._repeat(base.twin, column, with_one_payload(base.twin, self._pin, base.replaced[column]))
         self._work.free_columns()  # Hidden values may have returned with their rows.
         self._put_in_order()
         self._write_values(rows)
@@ -66,6 +83,20 @@ class LaterCopy:
                 ids = shown(self._pin, ids)
                 if not self._write_rows(ids, self._work) | self._write_rows(ids, side):
                     raise
+
+    def _repeat(self, twin: Snapshot, column: str, ids: Ids) -> None:
+        """Writes rows or values of dropped samples as that store has them, so that the pin's can take their place.
+
+        A type that clashes here will clash in a merge too, so none of them can stay unnoticed.
+        """
+        if not ids:
+            return
+        head = self._work.head()
+        is_done = ids - compare(head, self._pin, ids, column)[0] - compare(twin, self._pin, ids, column)[1]
+        ids -= is_done | kept_out(head, twin, ids, column)
+        for table in in_steps(read(twin, ids, ["id", column] if column else row_columns(twin))):
+            with suppress(Conflict):
+                (self._work.attach if column else self._work.put)(table)
 
     def _take_away(self, writer: Writer) -> None:
         """A row that only a revert took is not withdrawn, so that the corrected job can import it again."""

@@ -1,6 +1,6 @@
 """What a copy asks of history: which twins the pin grew from, and what subsets left out on the way."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from datetime import datetime
 
 import pyarrow as pa
@@ -63,23 +63,42 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
 
 
 def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
-    """Those that a subset leaves out on every way from a base to the pin. Some subsets leave out removed ids too."""
+    """Those that a subset leaves out on every way from a base to the pin."""
     ends = {each.id: each.time for each in filtered_from(store, base)}
-    passing, left, oldest = {pin: ids}, ids, min(ends.values())
-    for commit in store.log(pin, merged=True):
-        if not left or commit.time < oldest:
+    left, oldest = ids, min(ends.values())
+    for commit, here in _ways(store, pin, ids, lambda it: it.id in ends or it.time < oldest):
+        if commit.time < oldest or not (left := left - here):
             break
-        here = passing.pop(commit.id, NONE)
-        if commit.id in ends:
-            left -= here
+    return left
+
+
+def meetings(store: Store, base: str, pin: str, ids: Ids) -> Iterator[tuple[str, Ids]]:
+    """The last commits in the pasts of both, each with those of the samples that no subset kept from the pin."""
+    newer = list[tuple[Past, Ids]]()
+    for commit, here in _ways(store, pin, ids, Past(store, base).has):
+        for past, theirs in newer:
+            here = here - theirs if past.has(commit) else here
+        if here:
+            yield commit.id, here
+            newer.append((Past(store, commit.id, past_subsets=False), here))
+
+
+def _ways(store: Store, pin: str, ids: Ids, is_end: Callable[[Commit], bool]) -> Iterator[tuple[Commit, Ids]]:
+    """Back from the pin: where each way ends, and the samples that pass it. Some subsets leave out removed ids too."""
+    passing, log = {pin: ids}, store.log(pin, merged=True)
+    while passing and (commit := next(log, None)):
+        if not (here := passing.pop(commit.id, NONE)):
+            continue
+        if is_end(commit):
+            yield commit, here
+            continue
         if commit.is_subset:
             here -= known(store.snapshot(commit.parents[0]), here - known(store.snapshot(commit.id), here))
-        for parent in commit.parents:
+        for parent in commit.parents if here else ():
             # Most ways meet no subset, and share one set.
             other = passing.setdefault(parent, here)
             if other is not here and len(other) < len(ids):
                 passing[parent] = here if len(here) == len(ids) else other | here
-    return left
 
 
 def restored(store: Store, base: str, pin: str, ids: Ids) -> Ids:
