@@ -20,7 +20,7 @@ Over fifty files in `bugs/` are cases of this, each fix bred the next, and 2,226
 1. The bases are the twins that are ancestors of the pin, or subsets of one, less those that a newer one holds in the receiver.
 2. Each is diffed against the pin, in the sender.
 3. `BranchWithout` drops from each the samples that a subset left out on every way to the pin, and those that the pin shows though only the receiver's twin keeps them out (`KeptOut`).
-4. The bases are merged into an empty branch, with either `prefer`.
+4. The bases are merged into an empty branch, with either `prefer`. What the pin has replaced in a dropped sample is written again, from the receiver's twin.
 5. Lost rows are removed, as withdrawals only if the pin has them withdrawn. Columns that the pin lacks, or has in another type, are freed.
 6. Rows that differ are written. From the first that is out of place, all are stored again with `moves`, which changes no cell.
 7. Values that differ are written or detached.
@@ -50,7 +50,7 @@ While the code was written, 360 histories with 3,500 copies broke none but Arriv
 
 The prototype's four broken histories were recorded only by kind: a clash of types, a needless conflict, and two that seemed to be unseen removals. Run again on 150 seeds, it broke three, all counted as clashes.
 One is an unseen removal, one a reverted merge, and the third does not show on today's code, where an equal row gives way to a copy without a freed column.
-The test allows these four kinds, by what the two stores' histories show. An unseen removal explained 65 of its 5,362 merges.
+The test allows these four kinds, cell by cell, by what the two stores' histories show. It also requires a conflict where the sender has one. An unseen removal explained 65 of its 5,362 merges.
 
 A still later seed found a clash of types: a column's new type came with nulls alone, in a subset. A column with only nulls now gives way in a merge. Another found [a needless conflict that is open](bugs/copy_builds_on_too_little_or_too_much.md).
 
@@ -69,6 +69,6 @@ Removing the older value instead would avoid it, but would keep that value out f
 | a subset of half | 0.18, 0.20 | 0.29, 0.30 | 4.4, 4.7 | 3.7, 3.9 | 0.47, 0.75 | 0.78, 0.85 |
 | work that goes back | 0.21, 0.36 | 0.30, 0.35 | 0.54, 0.78 | 0.75, 0.85 | 0.66, 1.1 | 0.68, 0.93 |
 
-So it is no quicker, but for rows out of order, and a new key takes nearly twice as long. The package has under 900 lines.
+So it is no quicker, but for rows out of order, and a new key takes nearly twice as long. The package has under 1,000 lines.
 A later copy holds the ids of its diffs in memory, and lists the removed ids of the pin and of each base. It looks at every shared pin: the hundredth copy of a small store took 0.6 s, and the second 0.2 s.
 Work that goes back reads the receiver's log as far as the oldest shared pin.

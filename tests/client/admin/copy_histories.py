@@ -3,8 +3,9 @@
 - **Exact:** a copy succeeds with the pin's content, wherever it was stopped.
 - **No leak:** no request to the receiver holds an id, payload or value that it lacks and the pin does not show.
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
-  sender, but for an undo that one store's pin has and the other's lacks. That is a removal in the receiver's, one in
-  the sender's of a sample that the pin shows, or what the receiver undid before it made that pin by a filter or revert.
+  sender, be that a conflict. A cell may differ only for an undo that one store's pin has and the other's lacks: a
+  removal in the receiver's, one in the sender's of a sample that the pin shows, or what either store undid before it
+  made that pin by a filter or revert.
 - **Stays:** no plain merge brings back a withdrawn id, unless someone who saw the withdrawal did.
 
 Run as a program under a release, it adds that release's fixture of histories that have begun.
@@ -274,12 +275,14 @@ class History:
             if past & {(head := next(sender.log(each))).id, *head.parents[: head.is_subset]}
         ]
 
-        def is_unseen(id):
+        def is_unseen(id, key):
+            """The removal of a value explains that key alone."""
+
             def removals(store, pin):
                 """Each with what it took, if that showed."""
                 found = Counter(["withdrawn"] * is_withdrawn(store, pin, id))
                 for each in origins(store, pin, id):
-                    if each.is_removal:
+                    if each.is_removal and each.key in (None, key):
                         had = content(store, each.commit.parents[0]).get(id, {})
                         row = {name: value for name, value in had.items() if "/" not in name}
                         found[each.key, repr(had.get(f"p/{each.key}") if each.key else row)] += 1
@@ -290,28 +293,34 @@ class History:
                 removals(one, each) - removals(other, each) for each in bases for one, other in sides
             )
 
-        def is_stale(id, base):
-            """The receiver made that subset, and so knows what became of the samples that it left out."""
-            subset = next(receiver.log(base))
-            return (
-                subset.is_subset
-                and id not in content(receiver, base)
-                and origins(receiver, subset.parents[0], id)
-            )
+        def is_stale(store, id, base):
+            """It made that subset, and so knows what became of the samples that it left out."""
+            subset = next(store.log(base))
+            past = origins(store, subset.parents[0], id) if id and subset.is_subset else []
+            return id not in content(store, base) and any(it.state not in ("current", "equal") for it in past)
+
+        def unexplained(store, base, refusal):
+            if any(each.reverted and each.id in str(refusal) for each in store.log(base, merged=True)):
+                return set()  # That store has reverted a merge of this work.
+            cells = refusal.cells.to_pylist()
+            return {(each["id"], each["key"]) for each in cells if not is_stale(store, each["id"], base)}
 
         for base in bases[-3:]:
             home, away = (self.try_merge(store, name, base) for store in (sender, receiver))
             if isinstance(home, Exception):
-                continue
-            if isinstance(away, Exception):
-                differing = set(away.cells["id"].to_pylist())
-                differing -= {id for id in differing if id and is_stale(id, base)}
-                if any(each.reverted and each.id in str(away) for each in receiver.log(base, merged=True)):
-                    differing = set()  # The receiver has reverted a merge of this work.
+                differing = set() if isinstance(away, Exception) else unexplained(sender, base, home)
+            elif isinstance(away, Exception):
+                differing = unexplained(receiver, base, away)
             else:
-                differing = {id for id in {*home, *away} if home.get(id) != away.get(id)}
+                differing = {
+                    (id, column[2:] if "/" in column else None)
+                    for id in {*home, *away}
+                    for column, _ in home.get(id, {}).items() ^ away.get(id, {}).items()
+                }
             self.tally.update({"arrivals": 1, "arrivals under an unseen removal": bool(differing)})
-            assert all(map(is_unseen, differing)), f"arrives on {base}: {differing}\n{home}\n{away}"
+            assert all(is_unseen(*cell) for cell in differing), (
+                f"arrives on {base}: {differing}\n{home}\n{away}"
+            )
 
     def try_merge(self, store, name, base):
         branch = store.create_branch(self.prefix + self.name("trial"), base).name

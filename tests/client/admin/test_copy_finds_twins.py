@@ -183,8 +183,17 @@ def test_a_nested_subset_does_not_take_the_place_of_the_one_around_it(lab, conne
     assert merge_from(lab, "main", laptop, "work") == {"a": 1, "c": 1, "d": 1, "e": None}
 
 
-@pytest.mark.parametrize("values", [[], [3, 2]])
-def test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone(lab, connect, values):
+SETTLED_ANEW = pytest.mark.xfail(
+    strict=True,
+    raises=hedgerow.Conflict,
+    reason="the two values had no past in common, so the copy settled them",
+)
+
+
+@pytest.mark.parametrize(
+    ("values", "prefer"), [pytest.param([], None, marks=SETTLED_ANEW), ([], "into"), ([3, 2], None)]
+)
+def test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone(lab, connect, values, prefer):
     if values:
         correct(lab.branch("main"))
     lab.pin("main", "old")
@@ -198,12 +207,13 @@ def test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone(la
         lab.copy(name, laptop)
     laptop.create_branch("work", "new").attach("p", {"id": ["c"], "k": [3]}, replace=True)
     lab.branch("main").import_rows({"id": ["e"]})
-    if not values:  # The next pin has settled the two values of `c`, which had no past in common there.
-        with pytest.raises(hedgerow.Conflict, match="1 conflict; p/k of 'c'"):
-            merge_from(lab, "main", laptop, "work")
-        laptop.merge("next", "work", "into")
-    else:
+    try:
         merge_from(lab, "main", laptop, "work")
+    except hedgerow.Conflict as conflict:
+        assert conflict.cells["id"].to_pylist() == ["c"]
+        if not prefer:
+            raise
+        laptop.merge("next", "work", prefer)
     assert shown(laptop, "work") == CORRECTED | {"c": 3, "e": None}
 
 

@@ -114,6 +114,14 @@ def test_a_withdrawal_that_a_side_release_misses_is_named_until_a_pin_carries_it
     assert "x" not in ids(stores.laptop, "work")
 
 
+def test_a_subset_of_the_side_release_lets_the_next_copy_carry_the_withdrawal(stores):
+    release_and_withdraw(stores)
+    stores.lab.merge(stores.lab.pin("release", "only-x", where="id == 'x'").id, "main")
+    assert not stores.send("last")
+    stores.laptop.merge("last", stores.laptop.create_branch("work", "release").name)
+    assert (ids(stores.lab, "main"), ids(stores.laptop, "work")) == (list("abcd"), list("abcdy"))
+
+
 def test_a_sample_that_came_by_a_relay_is_named(stores):
     stores.send("first", to="third")
     stores.third.create_branch("work", "first").import_rows(row("y"))

@@ -84,6 +84,12 @@ def test_a_correction_arrives_and_spares_a_key_that_the_pin_never_saw(lab, lapto
     past_a_filter(lab, laptop)
 
 
+@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="the older value comes second, as a rival")
+def test_a_value_that_the_copied_pin_had_replaced_gives_way(lab, laptop):
+    put(lab.branch("main"))
+    past_a_filter(lab, laptop)
+
+
 def test_a_restore_that_the_pin_never_saw_is_not_detached_again(lab, laptop):
     detach(main := lab.branch("main"))
     lab.merge("main", "job")
@@ -103,7 +109,6 @@ def test_a_removal_that_the_pin_never_saw_is_not_ended(lab, laptop):
     put(main := lab.branch("main"), "unseen")
     detach(main, "unseen")
     send(lab, "main", "first", laptop)
-    laptop.copy("first", lab, "home")
     put(lab.branch("job"), "unseen")
     lab.merge(lab.pin("first", "part", where="id != 'a'").id, "job")
     send(lab, "job", "next", laptop)

@@ -68,7 +68,7 @@ class Base(NamedTuple):
     removed: Ids
     """The other ids that the twin has removed."""
     replaced: dict[str, Ids]
-    """Of the dropped samples: the rows (under "") and values that the pin has had, and has since replaced or detached."""
+    """Of the dropped samples: the rows (under "") and values that the pin has had, and replaced or detached."""
 
     @classmethod
     def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":

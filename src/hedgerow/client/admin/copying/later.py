@@ -92,8 +92,8 @@ class LaterCopy:
         if not ids:
             return
         head = self._work.head()
-        is_done = ids - compare(head, self._pin, ids, column)[0] - compare(twin, self._pin, ids, column)[1]
-        ids -= is_done | kept_out(head, twin, ids, column)
+        ids = compare(head, self._pin, ids, column)[0] | compare(twin, self._pin, ids, column)[1]
+        ids -= kept_out(head, twin, ids, column)
         for table in in_steps(read(twin, ids, ["id", column] if column else row_columns(twin))):
             with suppress(Conflict):
                 (self._work.attach if column else self._work.put)(table)
