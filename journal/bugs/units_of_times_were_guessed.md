@@ -6,9 +6,10 @@
 
 **Cause.** Up to 64 rows were tried against their audio in each unit, and the best fit won. A wrong unit often fits.
 
-**Fix.** The trial is gone. Whole numbers need a unit from their name, SpeechBrain's, NeMo's or GigaSpeech's header, or `--times`. pandas writes integers beside a null as `500.0`, so those are whole too. At first they were only if most parts would last 50 s or more, which cut offsets of characters as seconds. The cost: a table of `4.0,6.0` needs `--times seconds`.
+**Fix.** The trial is gone. Whole numbers need a unit from their name, SpeechBrain's or NeMo's header, or `--times`. pandas writes integers beside a null as `500.0`, so those are whole too in a column with an empty cell, or if most parts would last 50 s or more. Other floats are seconds.
+For half an hour every `5.0` was whole. That was a wrong call: it refused ordinary tables of `4.0,6.0`, GigaSpeech's among them, which 0.6.0 cut rightly.
 SpeechBrain's header had been known only if the path had a digit, which the trial hid.
 
-**Not caught.** Fractions of milliseconds that fit a long recording as seconds.
+**Not caught.** Floats of another unit that fit a long recording as seconds, unless they are whole and their column has an empty cell in the file's first chunk.
 
 **Test.** `test_ambiguous_times_are_reported_and_an_option_settles_them`, in `tests/corpus/test_corpus_times.py`.

@@ -4,6 +4,7 @@ import io
 import json
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 import soundfile
@@ -54,11 +55,8 @@ def test_samples_are_counted_in_typed_tables_too(lab, name):
     assert spans(lab.load({}, times="samples")) == [(8000, 8000)]
 
 
-@pytest.mark.parametrize(
-    "table",
-    ["audio_filepath,offset,duration\nr.wav,1,1\n", "path,begin_time,end_time,text_tn\nr.wav,1.0,2.0,HI\n"],
-)
-def test_a_toolkits_header_says_that_whole_numbers_are_seconds(lab, table):
+def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
+    table = "audio_filepath,offset,duration\nr.wav,1,1\n"
     assert spans(lab.load({"t.csv": table, "r.wav": TALK})) == [(8000, 8000)]
 
 
@@ -68,7 +66,6 @@ def test_a_toolkits_header_says_that_whole_numbers_are_seconds(lab, table):
         ("start,end", "1000,2000", "ms or samples", {"times": "ms"}, (8000, 8000)),
         ("start,end", "1000,2000", "ms or samples", {"times": "samples"}, (1000, 1000)),
         ("start,end", "1,2", "--times", {"times": "seconds"}, (8000, 8000)),
-        ("start,end", "1.0,3.0", "--times", {"times": "ignore"}, (0, 32000)),
         ("start,end", "0,2", "--times", {"times": "ignore"}, (0, 32000)),
         ("start,end", "8000,16000", "--times", {"times": "samples"}, (8000, 8000)),
         ("start,end", "1000.0,2000.0", "--times", {"times": "ms"}, (8000, 8000)),
@@ -96,6 +93,22 @@ def test_ambiguous_times_are_reported_and_an_option_settles_them(lab, names, cel
     assert lab.load({"t.csv": f"id,wav,{names}\nu,r.wav,{cells}\n", "r.wav": TALK}) == {}
     assert cause in lab.complaints()
     assert spans(lab.load({}, **option)) == [span]
+
+
+@pytest.mark.parametrize("name", ["t.csv", "t.jsonl", "t.parquet"])
+@pytest.mark.parametrize("other", [(1, 2), (None, None), (None, 2), (1, None)])
+def test_whole_floats_are_seconds_unless_an_empty_cell_made_them_floats(lab, name, other):
+    frame = pd.DataFrame({"id": ["a", "b"], "wav": "r.wav", "start": [1, other[0]], "end": [3, other[1]]})
+    is_full = None not in other
+    frame = frame.astype({"start": float, "end": float}) if is_full else frame
+    files = {
+        "t.csv": frame.to_csv(index=False),
+        "t.jsonl": frame.to_json(orient="records", lines=True),
+        "t.parquet": frame.to_parquet(),
+    }
+    rows = lab.load({name: files[name], "r.wav": TALK})
+    assert ("a" in rows, "--times" in lab.complaints()) == (is_full, not is_full)
+    assert (8000, 16000) in spans(lab.load({}, times=None if is_full else "seconds"))
 
 
 def test_a_row_with_no_end_may_start_at_a_whole_second(lab):

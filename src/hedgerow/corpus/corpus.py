@@ -216,6 +216,7 @@ class Corpus:
             final=final,
             exact={},
             as_stored=set(),
+            gaps=set(),
         )
 
 

@@ -143,6 +143,7 @@ class Head(msgspec.Struct, frozen=True, gc=False):
 class Time(NamedTuple):
     value: float
     unit: str | None  # None if neither the value nor its column's name says
+    float_in: str | None = None  # its column, if it is written with a point or stored as a float
 
 
 class Timed(msgspec.Struct, frozen=True):
@@ -290,6 +291,7 @@ class Reading:
     naming: Naming = field(default_factory=Naming)
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
     as_stored: set[str] = field(default_factory=set)  # those of them whose tensors it has not permuted
+    gaps: set[str] = field(default_factory=set)  # the columns of times in which this file has an empty cell
 
     def wants_audio_in(self, file: Path) -> bool:
         """Whether to read audio that is packed in a file. A first pass leaves it, and notes that it did."""

@@ -34,7 +34,7 @@ from hedgerow.corpus.payloads import shape_of
 
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
-LONG_S = 50  # A part of this many whole units may be in ms, though a few others have fractions.
+LONG_S = 50  # A part of this many whole units may be in ms, though it is written as 50.0.
 
 _ROLE_WORDS = {
     "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin", "t0"),
@@ -49,10 +49,6 @@ _UNIT_WORDS = {
 _FILLERS = {
     *("time", "timestamp", "ts", "t", "in", "at", "pos", "position", "frame", "frames"),
     *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio"),
-}
-_HEADERS_IN_SECONDS = {  # NeMo's and GigaSpeech's, each known by another of its columns
-    "audio_filepath": ["offset", "duration"],
-    "text_tn": ["begin_time", "end_time"],
 }
 _CLOCK = re.compile(r"\s*(?:(\d{1,4}):)?(\d{1,4}):(\d\d(?:[.,]\d{1,9})?)\s*")
 _LAPSE = re.compile(r"PT(\d+(?:\.\d+)?)S")
@@ -156,7 +152,7 @@ class TimeColumns:
 
     def __init__(self, columns: Mapping[str, Any], reading: Reading) -> None:
         """Each column comes with one of its values, or None."""
-        options = reading.options
+        options, self._gaps = reading.options, reading.gaps
         names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
         starts, ends, durations = _by_role(names)
         if options.time_columns:
@@ -175,7 +171,7 @@ class TimeColumns:
         }
         self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in columns}
         self._usual_unit = "samples" if self._speechbrain else None
-        if any(self.names[:2] == times and own in columns for own, times in _HEADERS_IN_SECONDS.items()):
+        if "audio_filepath" in columns and self.names == ["offset", "duration"]:  # as NeMo has them
             self._usual_unit = "seconds"
         if self.start and not self.start.unit and "frame" in self.start.name.lower():
             self._usual_unit = "frames"
@@ -184,6 +180,7 @@ class TimeColumns:
             reading.note(f"clips are cut by {self.start.name!r}, not {starts[1].name!r}; see --time-columns")
 
     def audio(self, record: dict[str, Any], recording: Recording) -> Timed | Recording:
+        self._gaps.update(name for name in self.names if record.get(name) in (None, ""))
         if not self.start or not (start := _time(record, self.start)):
             if self.start and _time(record, self.end):
                 raise BadRow(f"it has an end and no {self.start.name}")
@@ -227,7 +224,8 @@ def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False
         return Time(round(seconds, 9), "seconds")
     if isinstance(value, str) and _DATE.match(value):
         return None
-    return Time(as_seconds(value, column.name), column.unit)
+    is_float = not str(value).strip().isdigit()
+    return Time(as_seconds(value, column.name), column.unit, column.name if is_float else None)
 
 
 class Timing:
@@ -245,7 +243,7 @@ class Timing:
             chunk = replace(chunk, audio=list(map(recording_of, chunk.audio)))
         elif kinds & {Timed, Segment}:
             if timed := [row for row in chunk.audio if isinstance(row, Timed)]:
-                self._unit = self._unit or _unit_of(timed)
+                self._unit = self._unit or _unit_of(timed, self._reading.gaps)
                 self._slack = self._slack_of(timed) if self._slack is None else self._slack
             uses = Counter(map(recording_of, set(chunk.audio)))
             chunk = replace(
@@ -335,10 +333,11 @@ class Timing:
         return row
 
 
-def _unit_of(rows: list[Timed]) -> str | Unreadable | None:
-    """That of the times whose names give none, or None if there are none yet. Fractions are seconds.
+def _unit_of(rows: list[Timed], gaps: set[str]) -> str | Unreadable | None:
+    """That of the times whose names give none, or None if there are none yet. Floats are seconds.
 
-    Whole numbers may count anything, so only a toolkit's header gives their unit.
+    Integers may count anything, so only a toolkit's header gives their unit.
+    Beside an empty cell, pandas writes 5 as 5.0.
     """
     if not (bare := [time for row in rows for time in _bare(row)]):
         return None
@@ -348,7 +347,10 @@ def _unit_of(rows: list[Timed]) -> str | Unreadable | None:
     long = sum((_span(row, "seconds", 1)[1] or 0) >= LONG_S for row in whole)
     # A duration may be in seconds beside a start that is not.
     starts = [] if any(row.end for row in rows) else [row.start for row in rows if row.start in _bare(row)]
-    if not all(time.value.is_integer() for time in starts or bare) and 2 * long <= len(rows):
+    floats = (time for time in starts or bare if time.float_in)
+    if any(time.float_in not in gaps or not time.value.is_integer() for time in floats) and 2 * long <= len(
+        rows
+    ):
         return "seconds"
     if (usual := rows[0].usual_unit) == "seconds":
         return usual
