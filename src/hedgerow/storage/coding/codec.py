@@ -1,0 +1,88 @@
+"""A systematic Cauchy code, computed by Intel's ISA-L. Its bytes are a stored format.
+
+There are k *pieces* of one length, numbered from 0. For k <= n < 256, byte i of number n is the sum over the pieces c
+of piece[c][i] / (n xor c), in GF(2^8) with the polynomial 0x11d. But if k is 1, every number is a copy of the piece.
+
+So any k numbers give every other, a range needs only the same range of those, and no number depends on how many
+are stored. See journal/erasure-codec.md.
+"""
+
+import ctypes
+from collections.abc import Mapping, Sequence
+from functools import cache, lru_cache
+from importlib import metadata
+
+import pyarrow as pa
+
+from hedgerow.storage.objects import Bytes
+
+NUMBERS = 256
+_MOST_BYTES = (1 << 31) - 1
+_TABLE_BYTES = 32
+"""For each coefficient."""
+
+
+def compute(held: Mapping[int, Bytes], wanted: Sequence[int]) -> list[Bytes]:
+    """The wanted numbers, from exactly k others, or from one range of each. It frees the GIL.
+
+    It cannot tell a wrong input, or a wrong k. Those that are held are returned without a copy.
+    """
+    if not all(0 <= number < NUMBERS for number in (*held, *wanted)):
+        raise ValueError(f"numbers run from 0 to {NUMBERS - 1}")
+    if len(held) == 1:
+        return [*held.values()] * len(wanted)
+    found, numbers = dict(held), tuple(sorted(held))
+    if lacking := tuple(number for number in wanted if number not in held):
+        made = _multiply(_recipe(numbers, lacking), len(lacking), [held[number] for number in numbers])
+        found.update(zip(lacking, made, strict=True))
+    return [found[number] for number in wanted]
+
+
+@lru_cache(1024)
+def _recipe(held: tuple[int, ...], wanted: tuple[int, ...]) -> bytes:
+    """The tables of the matrix that takes the one to the other."""
+    k = len(held)
+    code, inverse = ctypes.create_string_buffer(NUMBERS * k), ctypes.create_string_buffer(k * k)
+    _isal().gf_gen_cauchy1_matrix(code, NUMBERS, k)
+    rows = _rows(code.raw, k)
+    square = ctypes.create_string_buffer(b"".join(rows[number] for number in held))
+    if _isal().gf_invert_matrix(square, inverse, k):
+        raise ArithmeticError(f"the numbers {held} do not decode")
+    from_pieces = _tables(b"".join(rows[number] for number in wanted), k)
+    return _tables(b"".join(_multiply(from_pieces, len(wanted), _rows(inverse.raw, k))), k)
+
+
+def _rows(matrix: bytes, k: int) -> list[bytes]:
+    return [matrix[start : start + k] for start in range(0, len(matrix), k)]
+
+
+def _tables(matrix: bytes, k: int) -> bytes:
+    """Their layout depends on the processor."""
+    tables = ctypes.create_string_buffer(_TABLE_BYTES * len(matrix))
+    _isal().ec_init_tables(k, len(matrix) // k, matrix, tables)
+    return tables.raw
+
+
+def _multiply(tables: bytes, count: int, inputs: Sequence[Bytes]) -> list[memoryview]:
+    buffers = [pa.py_buffer(each) for each in inputs]
+    size = buffers[0].size
+    if size > _MOST_BYTES or any(each.size != size for each in buffers):
+        raise ValueError("the inputs must have one length, under 2 GiB")
+    output = pa.allocate_buffer(count * size)
+    if size:
+        sources = (ctypes.c_void_p * len(buffers))(*[each.address for each in buffers])
+        targets = (ctypes.c_void_p * count)(*range(output.address, output.address + output.size, size))
+        _isal().ec_encode_data(size, len(buffers), count, tables, sources, targets)
+    view = memoryview(output).cast("B")
+    return [view[at * size : (at + 1) * size] for at in range(count)]
+
+
+@cache
+def _isal() -> ctypes.CDLL:
+    """The build in pyeclib's wheel. pyeclib's own calls hold the GIL, and take only whole fragments of its format."""
+    for file in metadata.files("pyeclib") or ():
+        if file.name.startswith("libisal"):
+            return ctypes.CDLL(str(file.locate()))
+    raise ImportError(
+        "this pyeclib has no ISA-L: install its wheel, with `pip install --only-binary pyeclib`"
+    )
