@@ -1,0 +1,106 @@
+"""The map as it is stored: these structs in MessagePack, by field name.
+
+A *zone* is what fails together, and may be one machine. Each slot of object names has a *row*, with one machine of
+each zone, and the machine at position n is to hold fragment n.
+"""
+
+from collections.abc import Iterable
+from typing import Literal, Self, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+_LEAST_OWNERS = 3
+_CELL = np.dtype("<u2")
+
+State: TypeAlias = Literal["active", "dead", "retiring", "retired"]
+"""Only the active are in new rows. A dead machine may return. A retired one's id is barred, and its word ignored."""
+
+
+class Machine(msgspec.Struct, frozen=True):
+    id: str
+    """Never used again, unlike its name and address."""
+    name: str
+    host: str
+    port: int
+    """The first of its ports."""
+    zone: str
+    storage: bool = True
+    state: State = "active"
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """Where objects go."""
+
+    since: int
+    """The version of the map that brought it. Holders refuse a put that was made for an older layout."""
+    f: int
+    """A put is acknowledged once it survives the loss of any f zones."""
+    k: int
+    """The most pieces that an object has. With 1, all are whole copies."""
+    machines: tuple[str, ...]
+    """The ids of all that may take its puts."""
+    width: int
+    """Of a row."""
+    cells: bytes
+    """Row after row, each machine as its index in `machines`, in two bytes, little-endian."""
+
+    @classmethod
+    def of(cls, since: int, f: int, k: int, machines: Iterable[str], rows: list[list[str]]) -> Self:
+        indexes = {id: index for index, id in enumerate(machines)}
+        cells = np.array([[indexes[id] for id in row] for row in rows], _CELL)
+        return cls(since, f, k, tuple(indexes), cells.shape[1], cells.tobytes())
+
+    def table(self) -> NDArray[np.uint16]:
+        return np.frombuffer(self.cells, _CELL).reshape(-1, self.width)
+
+    def row(self, slot: int) -> list[str]:
+        return [self.machines[index] for index in self.table()[slot].tolist()]
+
+    def rows(self) -> list[list[str]]:
+        return [[self.machines[index] for index in row] for row in self.table().tolist()]
+
+    def owners(self, slot: int, k: int) -> list[str]:
+        """Those that keep an object of k pieces. The rest of the row are spares."""
+        return self.row(slot)[: max(k + self.f, _LEAST_OWNERS)]
+
+
+class Map(msgspec.Struct, frozen=True):
+    version: int
+    """Each change adds one, and is stored only over the version that it was made from."""
+    machines: tuple[Machine, ...]
+    zones_are_declared: bool
+    """If not, machines fail singly, and any that share a zone are parted at the next `reshaped`."""
+    voters: tuple[str, ...]
+    """The ids of those that vote in the journal. One that has yet to become a voter is a learner."""
+    index: tuple[tuple[str, ...], ...]
+    """For each copy of the index, the ids of the machines among which its slots are dealt, in order."""
+    layouts: tuple[Layout, ...]
+    """Puts use the last. There are older ones during a move: several, if a change came in the middle of it."""
+    watermark: int = 0
+    """During a move, every object of an epoch below this is covered in the last layout."""
+
+    @property
+    def layout(self) -> Layout:
+        return self.layouts[-1]
+
+    @property
+    def f(self) -> int:
+        """What is promised for every object. So it rises when a move ends, and falls when one begins."""
+        return min(layout.f for layout in self.layouts)
+
+    def layouts_of(self, epoch: int) -> tuple[Layout, ...]:
+        """An acknowledged object of this epoch was stored in full in at least one of these."""
+        return self.layouts[-1:] if epoch < self.watermark else self.layouts
+
+    def zones(self) -> dict[str, str]:
+        """By id, for each machine that may hold something."""
+        return {it.id: it.zone for it in self.machines if it.storage and it.state != "retired"}
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        return msgspec.msgpack.decode(data, type=cls)
