@@ -120,14 +120,26 @@ def test_values_that_a_revert_brings_from_a_deleted_branch_outlast_a_collection(
     assert stale(hedgerow.connect(tmp_path / "restored")) == ["a"]
 
 
-def test_a_value_from_a_branch_that_missed_a_correction_is_stale(store, monkeypatch):
+@pytest.mark.parametrize("has_own_commit", [False, True])
+def test_a_value_from_a_branch_that_missed_a_correction_is_stale(store, monkeypatch, has_own_commit):
     note_every_search(monkeypatch)
-    store.create_branch("work", source="main")
+    work = store.create_branch("work", source="main")
+    if has_own_commit:
+        work.attach("other", {"id": ["a"], "k": [1]})
     correct(store, "new")
     run(store, where="id == 'b'")
     assert stale(store) == []
-    run(store, on="work")
+    run(store, on="work", where="id == 'a'")  # With no rival, its segment is merged as it is.
     store.merge("work", "main")
+    assert stale(store) == ["a"]
+
+
+def test_a_value_that_was_hidden_at_the_last_check_is_stale_when_its_row_returns(store, monkeypatch):
+    note_every_search(monkeypatch)
+    run(store), correct(store, "new")
+    removal = store.branch("main").remove(["a"])
+    assert stale(store) == []
+    store.revert(removal.id, on="main")
     assert stale(store) == ["a"]
 
 
