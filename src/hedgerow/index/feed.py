@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import takewhile
 from typing import Protocol
 
 from hedgerow.errors import Unavailable
@@ -45,7 +46,7 @@ class Feed:
         return packed if slots == ALL else b"".join(slicer.parts(packed, slots, held[0].start))
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
-        """The claims of these segments, or of the first few.
+        """The claims of these segments, or of those before the first that fails, so that retries get further.
 
         None is for one that has been collected meanwhile, and for one whose object is lost.
         """
@@ -59,7 +60,16 @@ class Feed:
                     raise
                 return None
 
-        return dict(zip(segments, await map_eagerly(fetch, list(segments), _FETCHES_AT_ONCE), strict=True))
+        async def keep(number: int) -> None:
+            fetched[number] = await fetch(number)
+
+        fetched: dict[int, Bytes | None] = {}
+        try:
+            await map_eagerly(keep, list(segments), _FETCHES_AT_ONCE)
+        except Unavailable:
+            if next(iter(segments)) not in fetched:
+                raise
+        return {number: fetched[number] for number in takewhile(fetched.__contains__, segments)}
 
     async def erased(self, numbers: Iterable[int]) -> set[int]:
         return {number for number in numbers if not (await self.log.read(number, 1))[0]}
