@@ -69,6 +69,17 @@ Against 0.6.0, in turn on a machine of 32 cores, with all other changes since in
 The aim was 5%. The first two rows are too noisy to show it: their medians are 3% and 9% worse, inside the old range. Timed inside a run, the last search takes 1.7% and recording 0.4%.
 A run with nothing to do misses it, by one more request.
 
+A second measurement, of 500,000 rows on an idle machine of 32 cores, in turn:
+
+| | before | after |
+| --- | --- | --- |
+| `enrich`, s: the commit that added stale values, against its parent; 7 runs | 6.32 (5.33 to 6.52) | 6.22 (5.42 to 6.58) |
+| `enrich`, s: 0.6.0 against all changes since; 6 runs | 5.55 (5.23 to 5.85) | 5.91 (5.71 to 6.51) |
+| a run with nothing to do, ms, likewise | 0.37 (0.36 to 0.39) | 0.41 (0.35 to 0.50) |
+| the same, after another producer's attach, ms | 0.48 (0.42 to 0.54) | 1.94 (1.70 to 2.35) |
+
+So a full run is 6.5% slower than in 0.6.0, but stale values did not measurably add to it. What did was not found.
+
 ## What went wrong
 
 - The first version learnt from a segment's header whether it was derived. A merge with a small cache then read 16% more objects, and a slow one in the simulator ran out of time. The log entry now has a flag.
