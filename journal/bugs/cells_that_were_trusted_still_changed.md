@@ -9,3 +9,6 @@
 Only a fixed offset is plain. Ids go through the same survey.
 
 The opposite fault was in `enrich`: Arrow's safe cast refuses every integer over 2^24 for float32, though 20,000,000 is exact. The round trip now decides.
+
+**That fix refused too much.** `to_dict("records")` and `groupby().agg(list)` put NaN for missing text inside a cell, which 0.6.0 rightly stored as null. Of 591 ordinary columns written by both releases, those were the needless refusals.
+So a NaN of pandas stays one only where the type is a number. And with `types=`, a list of Python's integers is read straight as `uint64` or a decimal, if it reads back equal.

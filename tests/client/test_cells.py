@@ -127,6 +127,17 @@ def meaning(cell, is_pandas=False):
     return int(cell) if isinstance(cell, np.integer) else cell
 
 
+def unmarked(said, type):
+    """To pandas, a NaN where no number can be is a missing value."""
+    if isinstance(said, dict):
+        fields = {name: unmarked(each, type.field(name).type) for name, each in said.items()}
+        return {name: each for name, each in fields.items() if each is not None}
+    if isinstance(said, list):
+        return [unmarked(each, type.value_type) for each in said]
+    is_numeric = str(type).startswith(("int", "uint", "halffloat", "float", "double", "decimal", "null"))
+    return None if said == "nan" and not is_numeric else said
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_a_column_reads_back_as_it_was_given_or_is_refused(tmp_path, seed):
     rng, store, refused, written = random.Random(seed), hedgerow.connect(tmp_path), 0, {}
@@ -142,6 +153,7 @@ def test_a_column_reads_back_as_it_was_given_or_is_refused(tmp_path, seed):
             refused += 1
             continue
         read, given = ([meaning(cell, is_pandas) for cell in each] for each in (made.to_pylist(), column))
+        given = [unmarked(said, made.type) for said in given] if is_pandas else given
         assert read == given, (form, column, made)
         if case % 10 == 0:
             written[f"k{case}"] = made
@@ -188,8 +200,20 @@ def test_what_would_crash_arrow_is_refused():
 def test_a_nan_inside_a_cell_of_pandas_stays_one(form, cell):
     made = as_table(FORMS[form](["a", "b"], [cell, math.nan]))["k"]
     assert meaning(made.to_pylist()) == [meaning(cell), None] and made.type == pa.array([cell]).type
-    with pytest.raises(hedgerow.InvalidInput, match="'k' has a NaN inside"):
-        as_table(FORMS[form](["a"], [["text", math.nan]]))
+
+
+def test_but_among_text_or_lists_it_is_pandas_missing_value():
+    frame = pd.DataFrame({"id": ["a", "a", "b"], "speaker": ["x", None, "y"], "f0": [1.5, 2.0, None]})
+    speakers = frame.groupby("id")["speaker"].agg(list).to_frame()
+    assert as_table(speakers)["speaker"].to_pylist() == [["x", None], ["y"]]
+
+    frame["words"] = [["w"], math.nan, []]
+    frame["k"] = frame[["speaker", "f0", "words"]].to_dict("records")
+    assert meaning(as_table(frame)["k"].to_pylist()) == [
+        {"speaker": "x", "f0": 1.5, "words": ["w"]},
+        {"f0": 2},
+        {"speaker": "y", "f0": "nan", "words": []},
+    ]
 
 
 PLAIN = [1, 0.5, True, "a", b"a", np.float16(1), np.uint8(1), NOON, NOON.date(), NOON.time(), timedelta(1)]

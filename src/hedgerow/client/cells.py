@@ -4,7 +4,7 @@ Arrow infers one type for a column of Python objects, and silently changes the c
 is trusted only if each of its levels has one plain class. Any other is read back, and compared cell by cell.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta, timezone
 from itertools import chain, repeat
@@ -23,6 +23,7 @@ from hedgerow.values.logical import MAX_DEPTH
 _LISTS: tuple[type[Any], ...] = list, tuple, set, np.ndarray, type({}.values())
 _NUMBERS = {np.dtype(code).type for code in "?bBhHiIlLefd"}
 _PLAIN = {bool, int, float, str, bytes, date, np.str_, *_NUMBERS}
+_MAY_BE_NAN = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_null
 _LONGEST = timedelta(microseconds=2**63 - 1)
 _REMEDY = "give its cells one class, unit and zone, and None for a missing one, or pass a typed Series or Arrow array"
 
@@ -42,9 +43,10 @@ class Cells:
             cells = list(map(_settled, cells))
             made = pa.chunked_array([pa.array(cells, made.type, from_pandas=self._is_pandas)])
         if self._is_pandas and any(map(_has_inner_nulls, made.chunks)):
-            # Arrow takes a NaN inside a cell for a null too.
-            nulls = made.is_null().to_pylist()
-            cells = [None if is_null else cell for cell, is_null in zip(cells, nulls, strict=True)]
+            # Arrow takes a NaN among a cell's numbers for a null too.
+            given = zip(cells, made.is_null().to_pylist(), strict=True)
+            unmark = _unmarker(made.type)
+            cells = [None if is_null else unmark(cell) if unmark else cell for cell, is_null in given]
             plain = Cells(self._name, cells, is_pandas=False)
             try:
                 return plain.kept(pa.chunked_array([pa.array(cells)]))
@@ -177,6 +179,23 @@ def _has_inner_nulls(array: pa.Array) -> bool:
     else:
         members = [array.flatten()] if pa.types.is_list(array.type) else []
     return any(member.null_count or _has_inner_nulls(member) for member in members)
+
+
+def _unmarker(type: pa.DataType) -> Callable[[Any], Any] | None:
+    """What puts None for NaN in a cell of this type. Among text, lists and the like, that is pandas' missing value."""
+    if any(is_kind(type) for is_kind in _MAY_BE_NAN):
+        return None
+    inner = {field.name: _unmarker(field.type) for field in map(type.field, range(type.num_fields))}
+    member = inner[type.value_field.name] if pa.types.is_list(type) else None
+
+    def unmarked(cell: Any) -> Any:
+        if isinstance(cell, dict):
+            return {key: each(it) if (each := inner.get(key)) else it for key, it in cell.items()}
+        if member and isinstance(cell, _LISTS) and not _is_typed(cell):
+            return list(map(member, cell))
+        return None if isinstance(cell, float) and cell != cell else cell
+
+    return unmarked
 
 
 def _settled(cell: Any) -> Any:
