@@ -93,6 +93,11 @@ def test_types_gives_every_batch_one_type(embedded, n, cells, type):
     [
         (0.5, "int64"),
         (300, "int8"),
+        (-1, "uint64"),
+        (0.5, "uint64"),
+        (True, "uint64"),
+        (True, pa.decimal128(5, 2)),
+        (1000, pa.decimal128(5, 2)),
         (2049, "float16"),
         ([1e300], "list<float32>"),
         ("12", "int64"),
@@ -126,3 +131,20 @@ def test_so_is_another_type_than_the_key_has(embedded, n):
 
     with pytest.raises(InvalidInput, match="whose values are double"):
         embedded.enrich(n.main, "p", ["y"], lambda _: 1 / 0, types={"y": pa.int64()})
+
+
+@pytest.mark.parametrize(
+    ("cells", "type"),
+    [
+        ([2**64 - 1, 1, None], "uint64"),
+        ([[2**63, 0], [1], []], "list<uint64>"),
+        ([999, 0, None], pa.decimal128(5, 2)),
+        ([10**30, 0, None], pa.decimal128(38, 0)),
+    ],
+)
+def test_pythons_integers_take_a_type_that_int64_cannot_become(embedded, n, cells, type):
+    load(embedded, n.main, 3)
+
+    embedded.enrich(n.main, "p", ["y"], giving(cells), batch_size=1, types={"y": type})
+
+    assert stored(embedded, n.main, 3).to_pylist() == cells

@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
 
 import pyarrow as pa
 from pyarrow import types
@@ -21,6 +23,16 @@ def named_type(key: str, type: object) -> pa.DataType:
         return values.logical_type(pa.type_for_alias(str(type)))
     except ValueError:
         raise InvalidInput(f"the type of {key!r} must be an Arrow type, not {type!r:.80}") from None
+
+
+def with_own_integers(result: Any, wanted: Mapping[str, pa.DataType]) -> Any:
+    """Arrow takes Python's integers for int64, which lacks half of uint64, and which it casts to no narrow decimal."""
+    for key, type in wanted.items() if isinstance(result, dict) else ():
+        if isinstance(cells := result.get(key), list) and re.search("uint64|decimal", str(type)):
+            with suppress(TypeError, ValueError, OverflowError, pa.ArrowException):
+                if (typed := pa.array(cells, type)).to_pylist() == cells:
+                    result = result | {key: typed}
+    return result
 
 
 def with_types(result: pa.Table, wanted: Mapping[str, pa.DataType]) -> pa.Table:

@@ -100,7 +100,10 @@ class _Worker:
         self._inputs = list(dict.fromkeys(self._columns + self._tested))
         self._link = Link(snapshot.session, job, start, order.batch_size)
         self._computer = Computer(
-            order.fn, job.keys, self._managed, self._session.call(protocol.GetStops(job))
+            lambda rows: key_types.with_own_integers(order.fn(rows), order.key_types),
+            job.keys,
+            self._managed,
+            self._session.call(protocol.GetStops(job)),
         )
         self._computed = 0
         self._committed: list[int] = [0, 0]
