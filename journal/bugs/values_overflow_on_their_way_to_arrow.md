@@ -9,3 +9,6 @@
 **Fix.** The list now names those that may go through Arrow: numbers of 64 bits, decimals, text and bytes. All others go as DuckDB's text, and wide integers become numbers again.
 
 **Tests.** `tests/cli/test_cli_unusual_values.py`.
+
+**On the way in too,** as the next model found. DuckDB read a `duration[ns]` of 1,500 as 1 µs, and the last `timestamp[ns]` as "infinity". It has no type that holds them, so `sql` refuses a query that reads one.
+`to_dataset()` does not, since Arrow's own readers get them whole. And `head` cut a `time64[ns]` to Python's microseconds; it now prints Arrow's text.

@@ -181,3 +181,36 @@ def test_a_far_time_with_a_zone_is_not_printed_as_another(tmp_path):
     done = printed(tmp_path, pa.array([1_200_110_860_800], pa.timestamp("s", "UTC")), "head", "main")
 
     assert "out of range: 1200110860800" in done.output
+
+
+def nested(cell):
+    entries = pa.MapArray.from_arrays([0, 1], ["key"], cell)
+    return pa.StructArray.from_arrays([pa.FixedSizeListArray.from_arrays(entries, 1)], ["field"])
+
+
+@pytest.mark.parametrize("shape", [lambda cell: cell, nested])
+@pytest.mark.parametrize(
+    ("type", "changed", "kept"),
+    [
+        (pa.duration("ns"), -1500, 2000),
+        (pa.month_day_nano_interval(), (1, 2, 1500), (1, 2, 2000)),
+        (pa.date32(), 2**31 - 1, 2**31 - 2),
+        (pa.timestamp("us"), 1 - 2**63, 1),
+        (pa.timestamp("ns"), 2**63 - 1, 1),
+    ],
+    ids=str,
+)
+def test_a_time_that_duckdb_would_change_is_refused(tmp_path, type, changed, kept, shape):
+    done = printed(tmp_path / "a", shape(pa.array([changed], type)), "sql", "main", "from samples")
+    assert done.exit_code == 1 and f"'v' has a {type} that DuckDB would" in done.output
+
+    for name, cell, query in ("b", changed, "select id from samples"), ("c", kept, "from samples"):
+        assert printed(tmp_path / name, shape(pa.array([cell], type)), "sql", "main", query).exit_code == 0
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+@pytest.mark.parametrize("shape", [lambda cell: cell, nested])
+def test_a_time_of_day_is_printed_with_its_nanoseconds(tmp_path, shape, options):
+    done = printed(tmp_path, shape(pa.array([1500], pa.time64("ns"))), "head", "main", "-c", "v", *options)
+
+    assert "00:00:00.000001500" in done.output

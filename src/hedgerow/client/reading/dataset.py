@@ -1,7 +1,7 @@
 """A snapshot as an Arrow dataset, to which DuckDB hands the columns and the filter of each query."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from operator import methodcaller
@@ -43,6 +43,8 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         self._snapshot, self._where = snapshot, frozen(where)
         self.failures: deque[HedgerowError] = deque(maxlen=1)
         """The latest error of its scanners. Arrow's C stream passes on only its text."""
+        self.inspect: Callable[[pa.Table], None] = lambda _: None
+        """Sees the rows that its scanners read, and may refuse them."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._where is None:
@@ -50,9 +52,7 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         return methodcaller("filter", self._where), (Dataset(self._snapshot),)
 
     def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> "Scanner":
-        return Scanner(
-            self._snapshot, self.schema, columns, self._and(filter), options.get("batch_size"), self.failures
-        )
+        return Scanner(self._snapshot, self, columns, self._and(filter), options.get("batch_size"))
 
     def filter(self, expression: pc.Expression) -> "Dataset":
         return Dataset(self._snapshot, self._and(expression))
@@ -72,13 +72,12 @@ class Scanner:
     def __init__(
         self,
         snapshot: "Snapshot",
-        schema: pa.Schema,
+        dataset: Dataset,
         columns: Any,
         where: pc.Expression | None,
         batch_size: int | None,
-        failures: deque[HedgerowError],
     ) -> None:
-        self._failures = failures
+        schema, self._failures, self._inspect = dataset.schema, dataset.failures, dataset.inspect
         self._snapshot, self._batch_size, self.dataset_schema = snapshot, batch_size, schema
         self._stored = stored_names(snapshot)
         self._where = None if where is None else parse(frozen(where)).with_columns(self._as_stored)
@@ -137,7 +136,7 @@ class Scanner:
         return pc.field(*found) if shown == stored or shown.num_fields else pc.field(*found).cast(shown)
 
     def _project(self, table: pa.Table) -> pa.Table:
-        table = DUCKDB.table(table, self._used)
+        self._inspect(table := DUCKDB.table(table, self._used))
         if isinstance(self._columns, dict):
             return ds.InMemoryDataset(table).to_table(columns=self._columns)
         return table.select(self._columns)
