@@ -24,3 +24,7 @@ A hang in the index's or the leases' own threads, or in a page fault that holds 
 
 **Left by the first fix,** and found by a model that tested it. A hang in the threads of the index or the leases was not seen: those now count as waiting while their thread does not run, since their work may rightly be long.
 And `gc` and `check` never ended, since each "not yet" started the timeout again. That answer is now withheld while the disk keeps something waiting. A hang of the working files in `TMPDIR` is still not seen.
+
+**The opposite fault,** found by the next model. A wait began when its object was queued, so an `attach` of 200 MB to a disk of 25 MB/s ended at `timeout=3`, though an object was stored every 1.4 s.
+A wait now starts again when an earlier one of its kind ends. Later ones do not count, or a busy process would hide one file that hangs. A deletion of many objects was one wait too, and now goes in batches.
+Writes that share a slow disk evenly and all end together still look like a hang.

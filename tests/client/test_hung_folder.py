@@ -6,6 +6,8 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -167,3 +169,38 @@ def test_work_that_keeps_moving_outlasts_its_timeout(tmp_path, monkeypatch):
 
     monkeypatch.setattr(embedded, "serve_with_help", long)
     assert hedgerow.connect(tmp_path, timeout=0.5).snapshot(main.name).count() == 0
+
+
+def test_a_queue_that_moves_is_no_stall_but_one_that_later_work_overtakes_is(tmp_path, monkeypatch):
+    clock = [0]
+    monkeypatch.setattr(stalls, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    def wait():
+        with stalls.waiting(tmp_path, "write"):
+            yield
+        yield
+
+    def step(context, waiter):
+        context.run(next, waiter)
+        waited = stalls.longest(tmp_path)[0]
+        clock[0] += 1
+        return waited
+
+    first, hung, later = ((copy_context(), wait()) for _ in range(3))
+    waited = [step(*each) for each in (first, hung, first, later, later, hung)]
+
+    assert waited == [0, 1, 0, 1, 2, 0]
+
+
+def test_nor_is_the_deletion_of_many_objects(tmp_path, monkeypatch):
+    clock, waited = [0], []
+    monkeypatch.setattr(stalls, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    def remove(self, names):
+        clock[0] += len(names) / 1000
+        waited.append(stalls.longest(tmp_path)[0])
+
+    monkeypatch.setattr(FolderObjects, "remove", remove)
+    asyncio.run(FolderObjects(tmp_path / "objects").delete([""] * 100_000))
+
+    assert sum(waited) == pytest.approx(100) and max(waited) < 1

@@ -50,6 +50,8 @@ INLINE_READ_BYTES = 1 << 20
 ABANDONED_SECONDS = 300
 """The age at which an unfinished file is removed. If its writer was only paused, its put fails."""
 
+_REMOVED_AT_ONCE = 256
+"""One long wait would look like a disk that hangs."""
 _UNFINISHED = re.compile(r"[0-9a-f]{24}")
 _LOOKS_A_LISTING = 64
 _POOLED_BYTES = 128 << 10
@@ -107,7 +109,8 @@ class FolderObjects(Local):
         return await self._in_thread("read", lambda: self.list_names(epoch))
 
     async def delete(self, names: Sequence[str]) -> None:
-        await self._in_thread("write", lambda: self.remove(names))
+        for at in range(0, len(names), _REMOVED_AT_ONCE):
+            await self._in_thread("write", partial(self.remove, names[at : at + _REMOVED_AT_ONCE]))
 
     async def marks(self) -> list[str]:
         def read() -> list[str]:

@@ -18,6 +18,8 @@ T = TypeVar("T")
 
 _STREAK_SECONDS = 2.0
 """A call that begins this soon after a failure of its kind goes on with the same wait."""
+_QUEUED_SECONDS = 0.1
+"""A wait that took this long may have had others behind it."""
 
 
 @dataclass(eq=False)
@@ -25,6 +27,8 @@ class Wait:
     folder: Path
     since: float
     reason: str = ""
+    kind: str = ""
+    began: float = 0.0
     thread_clock: int | None = None
     thread_seconds: float = 0.0
 
@@ -38,7 +42,9 @@ class Wait:
 
 @contextmanager
 def waiting(folder: Path, kind: str) -> Iterator[None]:
-    wait, key = Wait(folder, time.monotonic()), (folder, kind)
+    """Its time starts again when an earlier one of its kind ends, so a queue that moves is no stall."""
+    began, key = time.monotonic(), (folder, kind)
+    wait = Wait(folder, began, kind=kind, began=began)
     if (failure := _failures.get(key)) and wait.since - failure[1] < _STREAK_SECONDS:
         wait.since, wait.reason = failure[0].since, failure[0].reason
     _waits.add(wait)
@@ -46,6 +52,10 @@ def waiting(folder: Path, kind: str) -> Iterator[None]:
     try:
         yield
         _failures.pop(key, None)
+        if (now := time.monotonic()) - began > _QUEUED_SECONDS:
+            for other in _waits.copy():
+                if other.began > began and (other.folder, other.kind) == key:
+                    other.since = now
     except Exception:
         if wait.reason:
             _failures[key] = wait, time.monotonic()
