@@ -26,14 +26,20 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [superseded-names](superseded-names.md) | What was superseded stays superseded. | In part: an equal write no longer gains a name. |
 | [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | In part: a replacement is named by its content and what it supersedes. |
 | [undo](undo.md) | A removal keeps out what it removed, by content. | In part: its exceptions ended with cells that only grow. |
-| [subsets](subsets.md) | A subset has seen only what it holds. | Stands |
+| [subsets](subsets.md) | A subset has seen only what it holds. | In part: it now keeps removals too. |
+| [subsets-keep-removals](subsets-keep-removals.md) | A subset keeps removals, a revert needs its whole commit, and a detach takes what the branch has. | Stands |
+| [a-withdrawal-is-a-marked-removal](a-withdrawal-is-a-marked-removal.md) | A withdrawn id stays out of imports, merges and reverts. | Stands |
+| [times-follow-landings](times-follow-landings.md) | A write and a removal are dated in the order in which they land. | Stands |
+| [a-place-is-part-of-the-payload](a-place-is-part-of-the-payload.md) | A row that moves in its recording loses its keys. | Stands |
+| [stale-keys](stale-keys.md) | Each batch records its inputs and commit, and a search for stale values starts from the last check. | Stands |
 | [what-counts-as-merged](what-counts-as-merged.md) | A branch is merged while a living branch holds it. | Stands. Forks have places of their own in a merge record. |
 | [finding-commits](finding-commits.md) | Commits are found by time and short id, with nothing more stored. | In part: short ids come from ledgers and op records, not from a listing. |
 | [joining-resubmissions](joining-resubmissions.md) | A resubmission waits for the running attempt. | Stands |
 | [struct-order-and-extensions](struct-order-and-extensions.md) | Struct fields match by name, and Arrow's extension types stay. | Stands |
-| [copy-builds-on-a-twin](copy-builds-on-a-twin.md) | A copy builds on an earlier copy. | Stands. Work that returns is now repeated commit by commit. |
+| [copy-builds-on-a-twin](copy-builds-on-a-twin.md) | A copy builds on an earlier copy. | In part: twins stand, and the replay has gone. |
 | [copy-sends-names-of-payloads](copy-sends-names-of-payloads.md) | A payload that neither the pin nor the receiver had travelled as its hash. | Undone: it [lost imports](bugs/import_is_acknowledged_without_its_audio.md). |
-| [copy-refuses-old-payloads](copy-refuses-old-payloads.md) | A copy refuses to send a payload that the earlier copy kept back. | Stands. Payloads that were written since still travel. |
+| [copy-refuses-old-payloads](copy-refuses-old-payloads.md) | A copy refuses to send a payload that the earlier copy kept back. | Replaced: a copy carries content. |
+| [copy-carries-content](copy-carries-content.md) | A copy merges the pins that both stores have, and writes the pin's content over them. | Stands |
 
 ## The index
 
@@ -54,14 +60,17 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 
 | entry | decision | status |
 | --- | --- | --- |
-| [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | Stands |
+| [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | In part: etcd has gone. |
 | [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | In part: first reads are still unconfirmed, but the funnels are gone and the queues have left the leader. |
 | [a-leader-that-only-orders](a-leader-that-only-orders.md) | Guesses replace reads, and the queues run beside the leader. | Stands |
 | [relays](relays.md) | Relays to the leader through each node's `home`, and a map that lies in pages. | In part: the relays were removed. |
 | [riding-packs](riding-packs.md) | Small packs ride in the journal, but not in a folder. | Stands |
-| [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands. Its leader is now kept off the node of the journal's. |
+| [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Replaced: the members elect their leader. |
+| [elections-without-etcd](elections-without-etcd.md) | Candidates take turns by rank, and a refusal ends a split vote. | Stands |
+| [away-seats](away-seats.md) | A cold start skips members that the others have marked away. | Stands |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
+| [answers-about-a-time](answers-about-a-time.md) | A time is answered only behind a later head or a seal. | Stands |
 | [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
 | [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | Stands |
 | [cut-links](cut-links.md) | A node that is cut off declines work, and callers avoid one that failed. The leader stays. | Stands |
@@ -82,7 +91,13 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | In part: the catalog now outlasts a start. |
 | [a-catalog-that-lasts](a-catalog-that-lasts.md) | A node's catalog, and its place in the others' feeds, outlast a start. | Stands |
 | [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
-| [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | Stands |
+| [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | In part: generations have replaced the lock. |
+| [a-generation-for-each-turn](a-generation-for-each-turn.md) | Each host's turn has its own copy of a folder's refs, and one rename passes it on. | Stands |
+| [marks-for-pins](marks-for-pins.md) | A folder is stamped before a pin, a branch or a delete is acknowledged. | Stands |
+| [erasure-codec](erasure-codec.md) | The erasure code is ISA-L's Cauchy code, from pyeclib's wheel. | Built, and not yet used |
+| [fragments](fragments.md) | Fragments are contiguous pieces, with one size for nearly full parts. | Built, and not yet used |
+| [cluster-map](cluster-map.md) | Rows are stored, and one function says whether an object is covered. | Built, and not yet used |
+| [coding-plan](coding-plan.md) | What remains for the map, the mover and coded objects. | Plan |
 | [a-folder-without-sqlites-locks](a-folder-without-sqlites-locks.md) | A folder's safety rests on locks of descriptors, and on copies that end where the WAL's index says. | Stands |
 | [archive-by-reading-back](archive-by-reading-back.md) | Only what has been shown decides a deletion or a refusal. | Stands |
 | [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
@@ -127,7 +142,11 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [batches](batches.md) | A batch's number names its window. | Stands |
 | [loaders](loaders.md) | A dataset finds its loader among its callers. | Stands |
 | [corpus-import](corpus-import.md) | A corpus is read in two passes, and its segments are cut. | Stands |
-| [the-audio-meant](the-audio-meant.md) | The importer stores the audio that a row means, or reports it. | Stands |
+| [the-audio-meant](the-audio-meant.md) | The importer stores the audio that a row means, or reports it. | In part: whole numbers need a unit, and are not tried against the audio. |
+| [corrections-without-guesses](corrections-without-guesses.md) | A line with audio gives the payload and its place, one without writes its cells, and a dump is refused. | Stands |
+| [lengths-with-their-rows](lengths-with-their-rows.md) | A clip's length lands in the commit of its row. | Stands |
+| [cells-read-back](cells-read-back.md) | Inferred cells are read back, Series have one rule, and `enrich` has `types`. | Stands |
+| [lightning](lightning.md) | A callback follows Lightning's trainer. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 
 ## Testing and measuring
@@ -141,7 +160,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
-| [stricter-witness-on-subsets](stricter-witness-on-subsets.md) | The laws' witness demands each refusal on a subset's branch. | Stands |
+| [stricter-witness-on-subsets](stricter-witness-on-subsets.md) | The laws' witness demands each refusal on a subset's branch. | In part: the notes of missed undos have gone. |
+| [long-tests-first](long-tests-first.md) | One run on most cores, with the long tests first on half of the workers. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
 | [separate-machines-of-0.5.0](separate-machines-of-0.5.0.md) | 0.5.0 against 0.4.0 on 3, 5 and 15 machines, with every run and the limits. | Record |

@@ -9,6 +9,7 @@ What was acknowledged is on the disks of a majority of zones. A node runs a proc
     indexing    the role `index`
     home        the role that coordinates enrichment and holds shared answers
     node        the supervisor of those processes, and a node's folder, identity and status
+    map         the record of the machines and of where objects lie; no node follows it yet
     calls       how one process calls another
     settings    the cluster file and the secrets
 """
