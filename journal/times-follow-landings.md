@@ -26,7 +26,8 @@ The first version read the key before each append, and again after any stale pro
 The key now comes with an attempt's first read, and a folder's queue tells what it has just read. A write that no removal overlaps makes no further call.
 
 The second version starved. Any removal, on any branch, made each write that was under way append again. A process whose calls took 0.3 s never landed beside one that removed twice a second, nor did a slow removal beside rival writes.
-Now one that is overtaken a third time leaves a notice in the key that the other kind watches. Those wait until it has an answer, or its lease lapses, or for as long as its last two tries took.
+Now one that is overtaken a third time leaves a notice in the key that the other kind watches. Those wait until it has an answer, or its lease stands still for 3 s, or for as long as its tries have taken since the first.
+At first they waited 10 s for a lease. A model that killed a slow removal on a folder then saw an import on another branch take 11.8 s, with a `timeout` of 5.
 If both kinds have notices, the removal waits. When neither did, each new notice overtook the other, until an attempt ran out.
 
 | option | why not |
@@ -37,4 +38,4 @@ If both kinds have notices, the removal waits. When neither did, each new notice
 ## What is left open
 
 - A removal that lands just after a write which the index did not show as its rival can count as the earlier. The merge is then a `Conflict`, and loses nothing.
-- While a slow removal has its notice up, all writes in the store wait, for two of its tries at most. That takes three rival writes in a row.
+- While a slow removal has its notice up, all writes in the store wait, for about two of its tries, or 3 s if it dies. That takes three rival writes in a row.

@@ -8,7 +8,6 @@ from history import History
 from world import simulate
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.coordination.lease import LAPSE_SECONDS
 from hedgerow.engine.data.recall import LANDINGS
 from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.reading.provenance import log_end
@@ -192,12 +191,15 @@ def test_a_write_and_a_removal_that_both_ask_for_a_turn_do_not_undo_each_others(
     simulate(0, story)
 
 
-def test_the_notice_of_a_writer_that_died_holds_up_one_removal_briefly():
+@pytest.mark.parametrize("key", sorted(LANDINGS))
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_the_notice_of_a_process_that_died_holds_up_the_other_kind_briefly(key, has_lease):
     async def story(world):
         race = await Race.begin(world, "row", False)
         notice = Notice("dead", records.LEASE + "dead", 10**4)
-        world.refs.commit({}, {records.LAST_RIVAL_WRITE: records.encode(notice)})
-        assert isinstance(await asyncio.wait_for(race.remove(race.processes[0]), 2 * LAPSE_SECONDS), Commit)
-        assert not world.refs.get(records.LAST_RIVAL_WRITE)[0].value
+        world.refs.commit({}, {key: records.encode(notice), notice.lease: b"\0" if has_lease else None})
+        other = race.write if key == records.LAST_REMOVAL else race.remove
+        assert isinstance(await asyncio.wait_for(other(race.processes[0]), 4), Commit)
+        assert not world.refs.get(key)[0].value
 
     simulate(0, story)

@@ -41,11 +41,13 @@ async def post(refs: Refs, name: str, notice: Notice) -> None:
             await refs.commit({key: entry.revision if entry else 0}, {key: encode(notice)})
 
 
-async def outlast(refs: Refs, notice: Notice, holds: Callable[[], bool]) -> None:
-    """Return in time, or once its operation has an answer, or its lease is given up or lapses."""
+async def outlast(
+    refs: Refs, notice: Notice, holds: Callable[[], bool], silence_seconds: float = LAPSE_SECONDS
+) -> None:
+    """Return in time, or once its operation has an answer, or its lease is given up or stands still."""
     seen, heard = None, time.monotonic()
     deadline = heard + notice.seconds
-    while (left := deadline - time.monotonic()) > 0 and time.monotonic() - heard <= LAPSE_SECONDS:
+    while (left := deadline - time.monotonic()) > 0 and time.monotonic() - heard <= silence_seconds:
         await asyncio.sleep(min(left, WATCH_SECONDS))
         if not holds():
             return

@@ -14,6 +14,7 @@ from typing import Literal, TypeAlias
 
 import pyarrow as pa
 
+from hedgerow.engine.coordination.lease import SILENCE_SECONDS
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.notices import WATCH_SECONDS, Notice, outlast
 from hedgerow.engine.operations.operation import Attempt
@@ -70,8 +71,9 @@ class LandingOrder:
         return self._recalled[self._watched]
 
     async def _wait_for(self, posted: Entry) -> None:
+        """This holds up every branch, so a holder that is silent is soon given up."""
         refs = self._engine.refs
-        await outlast(refs, decode(posted.value, type=Notice), lambda: True)
+        await outlast(refs, decode(posted.value, type=Notice), lambda: True, SILENCE_SECONDS)
         await refs.commit({self._watched: posted.revision}, {self._watched: b""})
 
     def guards(self, written: Collection[int]) -> dict[str, int]:
