@@ -10,6 +10,6 @@
 
 **Fix.** Reading takes a row's null of any type as the schema's. So in a merge the column gives way on the side that has only nulls, and no row moves. The rows are read only if the types clash.
 
-**What is left.** If all rows with that column are then removed, a restore by import offers each row's stored type, and two such types clash. Reverting the removal works.
+**A restore** of such rows, after the column had gone with its last row, offered each row's stored type, and two of them clashed. Now it offers untyped nulls where its rows' types clash.
 
 **Tests.** `tests/behaviour/test_types_follow_contents.py` and `tests/simulation/test_type_races.py`.

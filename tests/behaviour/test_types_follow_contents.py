@@ -430,3 +430,14 @@ def test_a_copy_with_a_retyped_column_merges_into_a_branch_that_corrected_a_row(
     store.merge(n.second, n.work)
     assert notes(store, n.work) == {"a": None, "y": "one"}
     assert store.snapshot(n.work).get(["a"])["text"].to_pylist() == ["right"]
+
+
+@pytest.mark.parametrize("note", [None, "x"])
+@pytest.mark.parametrize("restored", ["ac", "ca"])
+def test_rows_whose_nulls_gave_way_are_restored_after_their_column_is_gone(store, n, note, restored):
+    (nulls := store.create_branch(n.nulls)).import_rows({"id": ["a"], "note": pa.nulls(1, pa.int64())})
+    store.create_branch(n.texts).import_rows({"id": ["c", "gone"], "note": [note, "y"]})
+    store.merge(n.texts, n.nulls)
+    nulls.remove(["a", "c", "gone"])
+    assert nulls.import_rows({"id": list(restored)}, restore=True).added == 2
+    assert notes(store, n.nulls) == {"a": None, "c": note}

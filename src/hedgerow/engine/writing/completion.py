@@ -5,7 +5,7 @@ that the draft adds. So the starting rows are among its premises.
 """
 
 from bisect import bisect
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +18,7 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
+from hedgerow.engine.data.segments import Types
 from hedgerow.engine.writing import extensions, forgotten
 from hedgerow.engine.writing.descent import writers_of
 from hedgerow.engine.writing.draft import Draft
@@ -46,10 +47,22 @@ async def completed(draft: Draft, given: pa.Table, claims: Claims) -> AsyncItera
         frozenset(stored.get(number, ())).difference(given.column_names) for number in numbers.tolist()
     )
     labels = np.array([kinds.setdefault(names, len(kinds)) for names in lacking], np.int64)
+    mixed = _clashing(await map_limited(segments.types, entries.values()))
     for label, at in _stretches(labels[inverse]):
-        rows = given if len(at) == len(given) else given.take(at)
-        async for part in _with_columns(draft, rows, claims.take(at), starts[at], sorted(list(kinds)[label])):
+        rows, lacks = given if len(at) == len(given) else given.take(at), sorted(list(kinds)[label])
+        async for part in _with_columns(draft, rows, claims.take(at), starts[at], lacks, mixed):
             yield part
+
+
+def _clashing(stored: list[Types]) -> set[str]:
+    """Rows can have a column in two such types if its nulls gave way in a merge, or it was freed between removals."""
+    widest, found = dict[str, pa.DataType](), set[str]()
+    for name, type in dict.fromkeys(each for types in stored for each in types.items()):
+        if (unified := values.unify(widest.get(name, type), type)) is None:
+            found.add(name)
+        else:
+            widest[name] = unified
+    return found
 
 
 def _stretches(labels: I64) -> list[tuple[int, I64]]:
@@ -60,7 +73,7 @@ def _stretches(labels: I64) -> list[tuple[int, I64]]:
 
 
 async def _with_columns(
-    draft: Draft, given: pa.Table, claims: Claims, starts: I64, lacking: list[str]
+    draft: Draft, given: pa.Table, claims: Claims, starts: I64, lacking: list[str], mixed: Collection[str]
 ) -> AsyncIterator[tuple[pa.Table, Claims]]:
     engine, segments = draft.engine, draft.engine.segments
     if not lacking:
@@ -70,6 +83,8 @@ async def _with_columns(
         await lookup.confirm(engine, starts[at], claims.take(at))
         columns = {name: column for name, column in carried.items() if _is_carried(draft, name, column)}
         given_types = {name: each.type for name, each in columns.items() if each.null_count < len(each)}
+        untyped = [n for n in columns.keys() - given_types if n in mixed and draft.target.type(n) is None]
+        columns |= {name: pa.nulls(len(at)) for name in untyped}
         await extensions.of_rows(
             draft, starts[at], {n: t for n, t in given_types.items() if n not in ("payload", APART)}
         )
