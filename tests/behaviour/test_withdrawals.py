@@ -137,9 +137,9 @@ def test_the_revert_of_a_mistaken_remove_does_not_undo_a_later_one(store, n, mai
     if was_restored:
         main.import_rows({"id": ["a"]}, restore=True)
     consent = main.remove(["a"])
-    with pytest.raises(Conflict, match="'a' was withdrawn") as refusal:
+    with pytest.raises(Conflict, match="'a' was withdrawn since that commit; revert the later") as refusal:
         store.revert(mistake.id, n.main)
-    assert refusal.value.total == 1
+    assert (refusal.value.total, refusal.value.cells["into_commit"].to_pylist()) == (1, [consent.id])
 
     store.revert(consent.id, n.main)
     store.revert(mistake.id, n.main)
@@ -176,3 +176,13 @@ def test_many_ids_are_ruled_on_together(store, n, fork, main):
     assert sorted(refusal.value.cells["id"].to_pylist()) == sorted(many[100:400])
     assert store.merge(n.job, n.main, prefer="into").added == 200
     assert main.import_rows({"id": many}, restore=True).added == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each one stores all the earlier ones again")
+def test_removing_the_same_ids_again_stores_no_more_each_time(tmp_path):
+    many, sizes = [f"s{number}" for number in range(1000)], []
+    (main := hedgerow.connect(tmp_path).create_branch("main")).import_rows({"id": many})
+    for _ in range(12):
+        main.remove(many)
+        sizes.append(sum(each.stat().st_size for each in (tmp_path / "objects").rglob("*") if each.is_file()))
+    assert sizes[-1] - sizes[-2] <= 1.5 * (sizes[2] - sizes[1])

@@ -133,13 +133,24 @@ def write_notes(store):
     store.create_branch("rerun", "main").import_rows({"id": ["x"], "text": ["right"]})
 
 
+def write_forked(store):
+    """A fork reverts the import of x and y, and removes z. Its merge stores those removals again."""
+    main = store.branch("main")
+    main.import_rows({"id": ["z"], "text": ["wrong"]})
+    job = main.import_rows({"id": ["x", "y"], "text": ["wrong"] * 2})
+    fork = store.create_branch("fork", source="main")
+    store.revert(job.id, on="fork")
+    fork.remove(["z"])
+    store.merge("fork", into="main")
+
+
 def main(name):
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
         store = hedgerow.connect(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
-        writers += write_missed, write_again, write_elsewhere, write_withdrawals, write_notes
+        writers += write_missed, write_again, write_elsewhere, write_withdrawals, write_notes, write_forked
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))
