@@ -49,6 +49,8 @@ class NodeReport(msgspec.Struct):
     refs_held_seconds: float | None = None
     refs_away: list[str] | None = None
     """The zones that its member would not wait for in a cold start."""
+    etcd_serving: bool | None = None
+    """No node has that role, but probes of readiness read it."""
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
