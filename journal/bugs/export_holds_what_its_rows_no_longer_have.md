@@ -9,7 +9,9 @@
 **Fix.** `corpus/trimming.py` comes before every writer. It makes supervisions agree with the columns, drops alignments and custom fields that have the replaced words, and cuts each row to its place unless `--whole-recordings` is given.
 Storing the words once would have made every rerun of 0.6.0's imports conflict. Rewriting them in the importer would have missed corrections from Python.
 At first `-c custom` got past it, since the columns that show the replaced words were not read.
+A row that is one supervision does not say what its text was. Its `custom` kept the replaced words, and its `alignment` was emptied even if nothing had been corrected (`1455` against `fourteen`).
+The request `PastRows` now gives the words of its earlier rows. A digest of the text, attached at import, would have missed the stores of 0.6.0.
 
-**Not caught.** A copy in another column of the corpus, such as `normalized_text`, or in the `custom` of a row that is one supervision: nothing in that row says what its text was. An edit of `supervisions` alone is overruled by `text`.
+**Not caught.** A copy in another column of the corpus, such as `normalized_text`, or in the `custom` of one supervision that came by `copy`, which carries no earlier rows. An edit of `supervisions` alone is overruled by `text`.
 
 **Test.** `tests/corpus/test_export_leaks_nothing.py`.

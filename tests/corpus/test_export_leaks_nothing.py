@@ -5,9 +5,9 @@ import json
 
 import pyarrow.parquet as pq
 import pytest
-from corpora import RATE, jsonl, wav
+from corpora import RATE, Lab, jsonl, wav, write
 
-from hedgerow.corpus import export_snapshot
+from hedgerow.corpus import export_snapshot, import_corpus
 
 FORMATS = pytest.mark.parametrize("format", ["parquet", "webdataset", "lhotse", "nemo"])
 RECORDING = {
@@ -25,7 +25,7 @@ MORE = {"custom": {"raw": "i am ZELDA.", "who": {"name": "Zorro"}, "room": "atti
 CORPORA = {
     "cut": {"cuts.jsonl": jsonl(CUT | MORE | {"supervisions": [SAID | MORE]})},
     "two turns": {"cuts.jsonl": jsonl(CUT | {"supervisions": [SAID | MORE, SAID | {"start": 1.0}]})},
-    "supervision": {"supervisions.jsonl": jsonl(SAID), "recordings.jsonl": jsonl(RECORDING)},
+    "supervision": {"supervisions.jsonl": jsonl(SAID | MORE), "recordings.jsonl": jsonl(RECORDING)},
 }
 
 
@@ -51,11 +51,53 @@ def test_replaced_words_are_in_no_column(lab, format, corpus, text):
     for name, columns in {"all": None, **alone}.items():
         found = exported(lab, format, name, columns=columns)
         assert "zelda" not in found and "zorro" not in found and ("anon" in found or name != "all")
-        assert "attic" in found or corpus != "cut"
+        assert "attic" in found or corpus == "two turns" or name == "alignment"
 
 
-def test_an_alignment_of_the_same_words_stays(lab):
+@pytest.mark.parametrize("way", ["branch", "merge", "subset", "branch of a subset"])
+def test_a_supervisions_replaced_words_are_found_through_its_history(store, n, tmp_path, way):
+    files = {
+        "supervisions.jsonl": jsonl(SAID | MORE, SAID | {"id": "b"}),
+        "recordings.jsonl": jsonl(RECORDING),
+    }
+    store.create_branch(n.main)
+    store.create_branch(ref := n.job, n.main)
+    import_corpus(store, write(tmp_path / "corpus", files | {"r.wav": wav(0, 2)}), n.job)
+    for text in "I am Z", "I am [name]":
+        store.branch(n.job).import_rows({"id": ["a"], "text": [text], "speaker": ["anon"]}, replace=True)
+    store.create_branch(n.other, n.job).import_rows({"id": ["a"], "text": ["attic"]}, replace=True)
+    if way != "branch":
+        store.merge(n.job, ref := n.main)
+        store.delete_branch(n.job)
+    if "subset" in way:
+        store.pin(n.main, ref := n.pin, where="id == 'a'")
+    if way == "branch of a subset":
+        store.create_branch(ref := n.team, n.pin)
+    export_snapshot(store.snapshot(ref), tmp_path / "out", "parquet", where="id == 'a'")
+    [row] = pq.read_table(next((tmp_path / "out").glob("*.parquet"))).to_pylist()
+    assert (row["alignment"], json.loads(row["custom"])) == (None, {"room": "attic"})
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, reason="a copy has no earlier rows, which show the replaced words")
+
+
+@pytest.mark.parametrize("column", ["alignment", pytest.param("custom", marks=UNKNOWN)])
+def test_a_copy_exports_no_words_that_its_source_replaced(lab, tmp_path, column):
     lab.load(CORPORA["supervision"] | {"r.wav": wav(0, 2)})
+    lab.store.branch("main").import_rows({"id": ["a"], "text": ["I am [name]"]}, replace=True)
+    lab.store.pin("main", "v1")
+    (tmp_path / "partner").mkdir()
+    lab.store.copy("v1", (partner := Lab(tmp_path / "partner")).store)
+    partner.store.create_branch("main", "v1")
+    assert "zelda" not in exported(partner, "parquet", columns=[column])
+
+
+@pytest.mark.parametrize("text", ["I am Zelda", "I am Z."])
+def test_an_alignment_stays_if_no_word_was_replaced(lab, text):
+    lab.load(
+        CORPORA["supervision"] | {"supervisions.jsonl": jsonl(SAID | {"text": text}), "r.wav": wav(0, 2)}
+    )
+    lab.store.branch("main").import_rows({"id": ["a"], "split": ["train"]}, replace=True)
     exported(lab, "parquet")
     assert json.loads(lab.load({}, "../out", into="back")["a"]["alignment"]) == SAID["alignment"]
 

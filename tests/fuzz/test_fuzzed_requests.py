@@ -82,6 +82,7 @@ def reads(node):
         (questions.ListRemoved(head), ids),
         (questions.SubsetSources(head), None),
         (questions.NamePayloads(head), ids),
+        (questions.PastRows(head, ["text"]), ids),
         (questions.FindLeftOver(head, [0]), None),
         (named := questions.NameCells(head, "p", "k", True), ids),
         (questions.KeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),

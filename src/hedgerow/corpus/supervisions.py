@@ -51,7 +51,7 @@ def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> li
 
 def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> set[str]:
     changes = _changes(supervisions, columns)
-    return _words([one[name] for one in supervisions for name in changes]) - _words([*changes.values()])
+    return words_in([one[name] for one in supervisions for name in changes]) - words_in([*changes.values()])
 
 
 def _changes(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> dict[str, str | None]:
@@ -64,22 +64,24 @@ def is_of_other_words(alignment: object, text: object) -> bool:
     with suppress(TypeError, ValueError, LookupError, AttributeError, RecursionError):
         tiers = (items for name, items in json.loads(alignment).items() if "word" in name.lower())  # type: ignore[arg-type]
         symbols = [item["symbol"] if isinstance(item, dict) else item[0] for items in tiers for item in items]
-        lacking = _words([_NO_WORDS.sub("", symbol) for symbol in symbols]) - _words(text)
+        lacking = words_in([_NO_WORDS.sub("", symbol) for symbol in symbols]) - words_in(text)
         return any(
             word.isascii() or word not in str(text).casefold() for word in lacking
         )  # Some scripts have no spaces.
     return False
 
 
-def _words(value: object) -> set[str]:
+def words_in(value: object) -> set[str]:
     if isinstance(value, dict | list):
-        return set[str]().union(*map(_words, value.values() if isinstance(value, dict) else value))
+        return set[str]().union(*map(words_in, value.values() if isinstance(value, dict) else value))
     return set(re.findall(r"\w+", value.casefold())) if isinstance(value, str) else set()
 
 
 def without_words(custom: Any, words: set[str]) -> Any:
     """A JSON object, less the fields that have any of these words."""
     with suppress(TypeError, ValueError, AttributeError, RecursionError):
-        kept = {name: value for name, value in json.loads(custom).items() if words.isdisjoint(_words(value))}
+        kept = {
+            name: value for name, value in json.loads(custom).items() if words.isdisjoint(words_in(value))
+        }
         return json.dumps(kept, ensure_ascii=False, sort_keys=True)
     return custom

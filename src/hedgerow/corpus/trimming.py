@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import pyarrow as pa
 
+from hedgerow import Snapshot
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
@@ -17,7 +19,12 @@ from hedgerow.corpus.supervisions import (
     is_of_other_words,
     replaced_words,
     without_words,
+    words_in,
 )
+from hedgerow.service.questions import PastRows
+
+_COPIED = "Copied from the pin"  # how the messages of a copy's writes begin
+_LEFT_OUT = "alignments with words that their text lacks were left out"
 
 
 def needed_for(names: Sequence[str]) -> list[str]:
@@ -26,7 +33,7 @@ def needed_for(names: Sequence[str]) -> list[str]:
     return [*SAID_COLUMNS, "supervisions", "recording_id"] if has_copies else []
 
 
-def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch:
+def with_current_words(rows: pa.RecordBatch, snapshot: Snapshot, notes: list[str]) -> pa.RecordBatch:
     texts = {field.name for field in rows.schema if field.type == pa.string()}
     if said := [name for name in SAID_COLUMNS if name in rows.schema.names and name in _said_in(rows.schema)]:
         supervisions = rows["supervisions"].to_pylist()
@@ -39,15 +46,36 @@ def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch
         if is_changed:
             rows = _with(rows, "supervisions", supervisions)
             rows = _with(rows, "custom", customs) if "custom" in texts else rows
-    if {"alignment", "text", "recording_id"} <= texts:
-        lines, given = rows["text"].to_pylist(), rows["alignment"].to_pylist()
-        kept = [None if is_of_other_words(*pair) else pair[0] for pair in zip(given, lines, strict=True)]
-        if kept != given:
-            rows, note = (
-                _with(rows, "alignment", kept),
-                "alignments with words that their text lacks were left out",
-            )
-            notes += [note] * (note not in notes)
+    if "recording_id" in texts and (copies := sorted(texts & {"alignment", "custom"})):
+        return _without_past_words(rows, copies, snapshot, notes)
+    return rows
+
+
+def _without_past_words(
+    rows: pa.RecordBatch, copies: list[str], snapshot: Snapshot, notes: list[str]
+) -> pa.RecordBatch:
+    """A row that is one supervision does not say what its words were, but its earlier rows do. A copy has none."""
+    said = [name for name in SAID_COLUMNS if name in rows.schema.names]
+    cells = rows.select(["id", *said, *copies]).to_pylist()
+    if not (ids := [row["id"] for row in cells if any(row[name] for name in copies)]):
+        return rows
+    earlier, copied = defaultdict[str, set[str]](set), set()
+    for past in snapshot.session.fetch(PastRows(snapshot.id, said), pa.table({"id": ids})).to_pylist():
+        earlier[past["id"]] |= words_in(past["text"])
+        if past["message"] is None or past["message"].startswith(_COPIED):
+            copied.add(past["id"])
+    for row in cells:
+        gone = earlier[row["id"]] - words_in([row[name] for name in said])
+        if (
+            (gone or row["id"] in copied)
+            and "text" in row
+            and is_of_other_words(row.get("alignment"), row["text"])
+        ):
+            row["alignment"] = None
+            notes += [_LEFT_OUT] * (_LEFT_OUT not in notes)
+        row |= {name: without_words(row[name], gone) for name in copies if gone}
+    for name in copies:
+        rows = _with(rows, name, [row[name] for row in cells])
     return rows
 
 

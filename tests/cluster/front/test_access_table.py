@@ -271,6 +271,7 @@ READS = [
     questions.ListRemoved("x"),
     questions.SubsetSources("x"),
     questions.NamePayloads("x"),
+    questions.PastRows("x", ["text"]),
     questions.FindLeftOver("x", [0]),
     questions.NameCells("x"),
     questions.KeptOut("x"),
