@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from enrich_rig import ids, load
@@ -95,7 +96,7 @@ def test_types_gives_every_batch_one_type(embedded, n, cells, type):
         (300, "int8"),
         (-1, "uint64"),
         (0.5, "uint64"),
-        (True, "uint64"),
+        (np.True_, "uint64"),
         (True, pa.decimal128(5, 2)),
         (1000, pa.decimal128(5, 2)),
         (2049, "float16"),

@@ -11,6 +11,7 @@ from pyarrow import types
 from hedgerow import values
 from hedgerow.api.column_names import key_column
 from hedgerow.errors import InvalidInput
+from hedgerow.values.logical import MAX_DEPTH
 
 
 def named_type(key: str, type: object) -> pa.DataType:
@@ -28,11 +29,17 @@ def named_type(key: str, type: object) -> pa.DataType:
 def with_own_integers(result: Any, wanted: Mapping[str, pa.DataType]) -> Any:
     """Arrow takes Python's integers for int64, which lacks half of uint64, and which it casts to no narrow decimal."""
     for key, type in wanted.items() if isinstance(result, dict) else ():
-        if isinstance(cells := result.get(key), list) and re.search("uint64|decimal", str(type)):
-            with suppress(TypeError, ValueError, OverflowError, pa.ArrowException):
+        if re.search("uint64|decimal", str(type)) and _are_integers(cells := result.get(key)):
+            with suppress(TypeError, OverflowError, pa.ArrowException):
                 if (typed := pa.array(cells, type)).to_pylist() == cells:
                     result = result | {key: typed}
     return result
+
+
+def _are_integers(cells: object, depth: int = 0) -> bool:
+    if not isinstance(cells, list) or depth > MAX_DEPTH:
+        return False
+    return all(it is None or type(it) is int or _are_integers(it, depth + 1) for it in cells)
 
 
 def with_types(result: pa.Table, wanted: Mapping[str, pa.DataType]) -> pa.Table:
