@@ -69,6 +69,6 @@ Removing the older value instead would avoid it, but would keep that value out f
 | a subset of half | 0.18, 0.20 | 0.29, 0.30 | 4.4, 4.7 | 3.7, 3.9 | 0.47, 0.75 | 0.78, 0.85 |
 | work that goes back | 0.21, 0.36 | 0.30, 0.35 | 0.54, 0.78 | 0.75, 0.85 | 0.66, 1.1 | 0.68, 0.93 |
 
-So it is no quicker, but for rows out of order, and a new key takes nearly twice as long. The package has under 1,000 lines.
+So it is no quicker, but for rows out of order, and a new key takes nearly twice as long. The package has about 1,000 lines.
 A later copy holds the ids of its diffs in memory, and lists the removed ids of the pin and of each base. It looks at every shared pin: the hundredth copy of a small store took 0.6 s, and the second 0.2 s.
 Work that goes back reads the receiver's log as far as the oldest shared pin.

@@ -1,10 +1,10 @@
 """How the pin differs from an earlier one that both stores have, and which of its samples a copy must not use."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow.api.column_names import key_column
 from hedgerow.client.admin.copying import pasts
@@ -34,12 +34,8 @@ class Changes(NamedTuple):
     @classmethod
     def between(cls, store: Store, old: str, new: str) -> "Changes":
         rows, values = (defaultdict[str, list[pa.Table]](list) for _ in range(2))
-        for batch in store.diff(old, new):
-            groups = pa.table(batch).group_by(_PLACE, use_threads=False).aggregate([("id", "list")])
-            for place, ids in zip(groups.select(_PLACE).to_pylist(), groups["id_list"], strict=True):
-                producer, key, change = map(place.get, _PLACE)
-                listed = values[key_column(producer, key)] if producer else rows[change]
-                listed.append(pa.table({"id": ids.values}))
+        for column, change, ids in _differences(store, old, new):
+            (values[column] if column else rows[change]).append(ids)
         added, changed, lost = (Ids.of(rows[each]) for each in ("added", "changed", "removed"))
         own = added | changed | lost
         return cls(
@@ -105,7 +101,25 @@ def _replaced(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str
     return {column: each for column, each in replaced.items() if each}
 
 
-def takes_away(store: Store, old: str, new: str) -> bool:
-    """Whether `new` has removed or replaced anything of an ancestor's."""
-    taken = Ids.of(batch.filter(pc.field("change") != "added") for batch in store.diff(old, new))
-    return len(pasts.rejected(store, old, new, taken)) < len(taken)
+def takes_away(store: Store, old: Snapshot, new: Snapshot, bases: list[Snapshot]) -> bool:
+    """Whether `new` has removed or replaced anything of an ancestor's that none of the bases has."""
+    taken = defaultdict[str, list[pa.Table]](list)
+    for column, change, ids in _differences(store, old.id, new.id):
+        if change != "added":
+            taken[column].append(ids)
+    for column, parts in taken.items():
+        ids = with_one_payload(old, new, Ids.of(parts)) if column else Ids.of(parts)
+        for base in bases:
+            ids, _ = compare(base, old, ids, column)
+        if len(pasts.rejected(store, old.id, new.id, ids)) < len(ids):
+            return True
+    return False
+
+
+def _differences(store: Store, old: str, new: str) -> Iterator[tuple[str, str, pa.Table]]:
+    """A key's column, or "" for rows; the kind of change; and some of the ids."""
+    for batch in store.diff(old, new):
+        groups = pa.table(batch).group_by(_PLACE, use_threads=False).aggregate([("id", "list")])
+        for place, ids in zip(groups.select(_PLACE).to_pylist(), groups["id_list"], strict=True):
+            producer, key, change = map(place.get, _PLACE)
+            yield key_column(producer, key) if producer else "", change, pa.table({"id": ids.values})
