@@ -86,6 +86,14 @@ def test_a_revert_does_not_pass_over_a_second_remove(tmp_path):
     assert witness.revert(witness.revert(second, second), first).outcome == row.outcome
 
 
+def test_a_revert_passes_over_a_twin_but_not_over_a_remove_after_a_restore(tmp_path):
+    witness, given = Witness(hedgerow.connect(tmp_path)), pa.table({"id": ["a"], "payload": [b"A"]})
+    row = witness.import_rows(witness.root, given)
+    first, twin = witness.remove(row, ["a"]), witness.remove(row, ["a"])
+    witness.revert(witness.merge(first, twin), first)
+    witness.revert(witness.remove(witness.import_rows(first, given, restore=True), ["a"]), first)
+
+
 def test_a_refused_revert_names_each_row_and_value_that_changed_since(tmp_path):
     witness = Witness(hedgerow.connect(tmp_path))
 

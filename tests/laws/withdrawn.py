@@ -69,11 +69,15 @@ def note_revert(point):
 def refusing_a_revert(head, undone):
     """The ids that it would bring back though they were withdrawn since, or withdraw though they were given a row.
 
-    Those that must refuse it, and those that may: the witness cannot tell a later removal from a twin.
+    Those that must refuse it, and those that may: a row that was written beside the commit can be a twin of its own.
     """
     must, may = without_a_row(undone)[0] & head.state.cells.keys(), set()
     for place in undone.parents[0].state.cells.keys() - undone.state.cells.keys() - head.state.cells.keys():
         if later := standing(head, place) - standing(undone, place):
-            is_news = any(each.found_no_row for each in later) or not may_be_withdrawn(undone, place)
-            (must if is_news else may).add(place)
+            writes = [act for act in head.at(place) - undone.at(place) if act.new is not None]
+            came_back = any(act.is_sure and undone.at(place) <= act.knew for act in writes)
+            if came_back or any(each.found_no_row for each in later) or not may_be_withdrawn(undone, place):
+                must.add(place)
+            elif writes or not is_withdrawn(undone, place):
+                may.add(place)
     return must, may
