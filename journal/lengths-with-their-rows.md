@@ -17,6 +17,8 @@
 
 A revert leaves the importer's values of audio that its commit brought. They follow from that audio, so they are right whenever it returns, and a rerun restores nothing.
 The first draft left them only where the row left too. In 2 of 40 random histories a merge had brought a hidden value, and its revert on the other branch took a length that showed.
+The second left every value of the producer `import`, so a length that someone had replaced by hand, or any other key under that name, came back with the rerun. Now only a first `duration` or `time_columns` stays, and the rerun replaces one that differs.
+That is an exception to the law that a revert takes back all that its commit brought. Without it the rerun would restore values, and a protected trunk would refuse its merge. For the same reason a plain rerun does not restore what a revert of 0.6.0 took.
 
 The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report leaves them out.
 6,000 clips of 54 KB took 3.8 and 3.2 s against 0.6.0's 5.0 and 3.2, and their rerun 2.8 and 3.1 s against 2.9 and 2.4, on three busy cores.

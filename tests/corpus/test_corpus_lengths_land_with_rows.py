@@ -6,8 +6,9 @@ from contextlib import suppress
 import pytest
 from corpora import Lab, encode, jsonl, ramp, wav, write
 
-from hedgerow import Conflict, InvalidInput, NotFound
+from hedgerow import Conflict, InvalidInput, NotFound, OpIdReused
 from hedgerow.corpus import import_corpus, writes
+from hedgerow.engine.writing import measures
 from hedgerow.service.messages import ImportRows
 
 KEY = "import/duration"
@@ -58,6 +59,42 @@ def test_the_corrected_rerun_of_a_reverted_job_has_its_lengths_and_replaces_noth
         assert (rows(store, n.main)["a"]["text"], rows(store, n.main)["a"].get(KEY)) == (text, 4)
         store.revert(merge.id, n.main)
         assert rows(store, n.main) == {}
+
+
+def test_a_revert_takes_back_what_someone_attached_under_the_importers_name(store, n, load):
+    store.create_branch(n.main)
+    job = store.create_branch(n.job, n.main)
+    load("id,wav,text\na,r.wav,helo\n", n.job)
+    job.attach("import", {"id": ["a"], "duration": [99.0], "note": ["junk"]}, replace=True)
+    store.revert(store.merge(n.job, n.main).id, n.main)
+    load(table := "id,wav,text\na,r.wav,hello\n", n.main)
+    assert rows(store, n.main)["a"].keys().isdisjoint([KEY, "import/note"])
+    load(table, n.main, replace=True)
+    assert rows(store, n.main)["a"][KEY] == 4
+
+
+def test_a_corrected_rerun_records_its_own_time_columns(store, n, load):
+    store.revert(load("id,wav,s,e\na,r.wav,0.5,1\n", n.main, time_columns=["s", "e"]).commit, n.main)
+    load("id,wav,b,f\na,r.wav,0.5,1\n", n.main, time_columns=["b", "f"])
+    assert rows(store, n.main)["a"]["import/time_columns"] == "b,f"
+
+
+@pytest.mark.xfail(strict=True, reason="only --replace restores what a revert of release 0.6.0 took")
+def test_a_corrected_rerun_has_the_lengths_that_an_old_revert_took(tmp_path, monkeypatch):
+    lab = Lab(tmp_path)
+    lab.load({"t.csv": "id,wav,text\na,r.wav,helo\n", "r.wav": wav(0, 4)})
+    monkeypatch.setattr(measures, "_MEASURED", ())
+    lab.store.revert(lab.report.commit, "main")
+    assert lab.load({"t.csv": "id,wav,text\na,r.wav,hello\n"})["a"].get(KEY) == 4
+
+
+@pytest.mark.parametrize("size", [10, 6 << 20])
+def test_an_op_id_stands_for_its_lengths_too(store, n, size):
+    main, request = store.create_branch(n.main), ImportRows(n.main, is_measured=True, op_id=n.op, author="")
+    row = {"id": ["a"], "payload": [bytes(size)], KEY: [1.0], f"{KEY} supersedes": [False]}
+    assert main._write(request, row) == main._write(request, row)
+    with pytest.raises(OpIdReused):
+        main._write(request, row | {KEY: [2.0]})
 
 
 def test_a_restore_on_a_protected_trunk_brings_the_length_and_the_keys(store, n, load):

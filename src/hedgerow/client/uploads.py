@@ -73,6 +73,8 @@ def _upload(call: Call, request: ImportRows, data: pa.Table) -> Any:
         try:
             answer = call(keyed, table)
         except OpIdReused:
+            if request.is_measured:  # No earlier release sent one.
+                raise
             return call(msgspec.structs.replace(keyed, former_digests=_former_digests(data)), table)
         if not isinstance(answer, Lacking):
             return answer
