@@ -102,17 +102,18 @@ def test_no_reader_takes_a_short_answer_for_the_rows_that_it_asked_for(own, monk
 @pytest.mark.parametrize("refusal", [InvalidInput, WrongStore, Unauthorized, HedgerowError])
 def test_a_refusal_is_not_final_while_a_try_may_still_land(own, monkeypatch, refusal):
     main = own.branch("main")
-    failing(monkeypatch, Unavailable("silent"), refusal("no"), Unreached("closed"), refusal("no"))
+    failing(monkeypatch, Unavailable("silent"), refusal("no"), refusal("no barring either"))
     with pytest.raises(Unavailable) as raised:
         main.attach("p", {"id": ["1"], "k": [1]}, op_id="op")
     assert raised.value.op_id == "op"
+    failing(monkeypatch, Unreached("closed"), refusal("no"))
     with pytest.raises(HedgerowError) as raised:
         main.attach("p", {"id": ["1"], "k": [1]})
     assert raised.type is refusal
 
 
 def test_that_holds_for_a_resubmission_too(own, monkeypatch):
-    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 3)
+    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 4)
     for _ in range(2):
         with pytest.raises(Unavailable, match="revoked") as raised:
             own.create_branch("new", op_id="op")
@@ -130,7 +131,7 @@ def test_that_holds_for_a_process_that_knows_of_no_earlier_try(own, monkeypatch,
 
 
 def test_that_holds_for_a_drawn_op_id_that_is_given_back(own, monkeypatch):
-    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 3)
+    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 4)
     with pytest.raises(Unavailable) as first:
         own.create_branch("new")
     with pytest.raises(Unavailable) as second:
@@ -179,6 +180,26 @@ def test_a_try_that_arrives_after_a_final_refusal_never_lands(own, monkeypatch, 
     assert OPERATIONS[kind](own) == own.result("op") == OPERATIONS[kind](own)
 
 
+@pytest.mark.parametrize("op_id", ["op", None])
+def test_a_refusal_after_the_same_calls_lost_try_is_final_once_that_is_barred(own, monkeypatch, op_id):
+    made = own.create_branch("job", "main").import_rows({"id": ["new"]})
+    delayed, send = [], Embedded.send
+
+    def delaying_once(transport, request, *rest):
+        if not delayed:
+            delayed.append(partial(send, transport, request, *rest))
+            raise Unavailable("silent")
+        return send(transport, request, *rest)
+
+    monkeypatch.setattr(Embedded, "send", delaying_once)
+    with pytest.raises(InvalidInput, match="whole commit"):
+        own.revert(made.id, "main", op_id=op_id)
+    own.merge("job", "main")
+    with pytest.raises(Barred):
+        delayed[0]()
+    assert own.snapshot("main").count() == 101
+
+
 def test_a_refusal_of_a_try_that_has_landed_meanwhile_gives_way_to_its_answer(own, monkeypatch):
     first = OPERATIONS["import"](own)
     failing(monkeypatch, InvalidInput("the types clash"), kinds=Operation)
@@ -195,6 +216,7 @@ def test_a_refusal_of_an_op_id_that_was_just_drawn_costs_no_other_call(own, monk
 def test_that_holds_from_one_call_of_an_upload_to_the_next(own, monkeypatch):
     failing(monkeypatch, Unavailable("silent"), kinds=ImportKeyed)
     failing(monkeypatch, Unauthorized("revoked"), kinds=PutPart)
+    failing(monkeypatch, Unauthorized("revoked"), kinds=BarTries)
     with pytest.raises(Unavailable) as raised:
         own.branch("main").import_rows({"id": ["long"], "payload": [os.urandom(5 << 20)]}, op_id="op")
     assert raised.value.op_id == "op"

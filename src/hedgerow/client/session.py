@@ -82,8 +82,12 @@ class Session:
         given, request = request, _checked(request)
         try:
             outcome = self._submit(request, data)
-        except (Unavailable, OpIdReused):
+        except OpIdReused:
             raise
+        except Unavailable as error:
+            if not isinstance(error.__cause__, HedgerowError):
+                raise
+            outcome = self._submit_alone(request, data, error)  # A refusal followed a try with no answer.
         except HedgerowError as refusal:
             if isinstance(given.op_id, op_ids.Drawn):
                 raise
@@ -98,7 +102,7 @@ class Session:
         return self.call(request, data)
 
     def _submit_alone(self, request: Operation, data: pa.Table | None, refusal: HedgerowError) -> Any:
-        """A refusal that is not recorded is final only once no earlier call's try can land. So bar those first."""
+        """A refusal that is not recorded is final only once no earlier try can land. So bar those first."""
         try:
             ticket = self.call(BarTries(request.op_id, request.target, fingerprint(request, "")))
         except Unavailable as error:
@@ -107,7 +111,7 @@ class Session:
             ) from None
         except HedgerowError as error:
             # No try can have a name that is malformed, and a bare error says nothing of the outcome.
-            if isinstance(error, InvalidInput) or type(refusal) is HedgerowError:
+            if isinstance(error, InvalidInput) or type(refusal) in (HedgerowError, Unavailable):
                 raise refusal from None
             raise Unsettled.of(refusal, request.op_id) from None
         try:
@@ -143,7 +147,7 @@ class Session:
             except HedgerowError as error:  # A refusal that is recorded comes as an answer.
                 if doubted and not isinstance(error, OpIdReused):
                     message = f"one try got no answer, and the next was refused: {error}"
-                    raise Unavailable(message, min(doubted)) from None
+                    raise Unavailable(message, min(doubted)) from error
                 raise
             request = _failing_over(request)
             time.sleep(min(left, random.uniform(0, pause)))

@@ -75,7 +75,7 @@ def test_the_outcome_is_unknown_when_no_reply_is_the_stores(shared_cluster, dire
 
 def test_a_refused_retry_does_not_say_that_nothing_was_written(shared_cluster, direct, n):
     revoked = reply(403, wire.encode(Failure.of(Unauthorized("revoked")), None))
-    replies = iter([reply(504), revoked])
+    replies = iter([reply(504), revoked, revoked])  # A revoked token cannot bar the first try either.
     with proxy(shared_cluster, replies) as url, pytest.raises(Unavailable, match="revoked") as caught:
         hedgerow.connect(url, shared_cluster["token"]).create_branch(n.main)
     assert direct.result(caught.value.op_id).name == n.main
