@@ -16,4 +16,8 @@ The same search found four more:
 - A place was kept though the seed, `max_duration` or the rows had changed. The checkpoint now has a checksum of the arguments and the number of rows. A commit's id would refuse a pin's copy.
 - A fit inside another's callback took the outer one's epochs away. Fits are now a stack.
 
+A model that tested the upgrade found one more, which 0.6.0 has too. From an epoch's last step Lightning resumes in the next epoch, and calls no `on_train_epoch_end`.
+A program that zeroes `done` there then seeks to the end of the new epoch, and that whole epoch was skipped: the checks run at a first step, and there was none.
+An epoch that a resume begins and a `seek` empties is now refused. A `seek` that leaves some of it is still obeyed, since `limit_train_batches` can cut one pass into several epochs.
+
 **Not ours to mend.** No checkpoint holds accumulated gradients. A second `fit` of one `Trainer` with no checkpoint begins a new epoch.

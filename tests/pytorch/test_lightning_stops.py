@@ -178,3 +178,51 @@ def test_a_fit_inside_another_leaves_it_its_epochs(pin):  # noqa: F811
 
     seen = fit(lambda: DataLoader(DATASETS["by size"](pin), None, collate_fn=probe), limit_train_batches=2)
     assert seen == by_hand(DATASETS["by size"](pin), LOADERS["plain"], 2)
+
+
+@pytest.mark.parametrize("keeps_its_epoch", [True, False])
+def test_a_seek_from_an_epochs_last_step_does_not_skip_the_next_epoch(pin, tmp_path, keeps_its_epoch):  # noqa: F811
+    batches, seen = Batches(pin, None, batch_size=4), []
+    steps = len(batches)
+
+    class Model(lightning.LightningModule):
+        epoch = done = 0
+
+        def __init__(self):
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(1))
+
+        def train_dataloader(self):
+            batches.seek(self.epoch if keeps_its_epoch else self.current_epoch, self.done)
+            return DataLoader(batches, batch_size=None)
+
+        def training_step(self, batch):
+            seen.append(batch["id"])
+            self.done += 1
+            return self.weight.sum()
+
+        def on_train_epoch_end(self):  # Lightning leaves this out for the epoch that it resumes behind.
+            self.epoch, self.done = self.epoch + 1, 0
+
+        def on_save_checkpoint(self, checkpoint):
+            checkpoint["place"] = self.epoch, self.done
+
+        def on_load_checkpoint(self, checkpoint):
+            self.epoch, self.done = checkpoint["place"]
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    def train(resumed=None):
+        saver = ModelCheckpoint(tmp_path / "saved", "{step}", save_top_k=-1, every_n_train_steps=steps)
+        options = QUIET | {"enable_checkpointing": True, "reload_dataloaders_every_n_epochs": 1}
+        lightning.Trainer(max_epochs=2, callbacks=[saver], **options).fit(Model(), ckpt_path=resumed)
+
+    train()
+    last_step = tmp_path / "saved" / f"step={steps}.ckpt"
+    if keeps_its_epoch:
+        train(last_step)
+        assert seen[2 * steps :] == seen[steps : 2 * steps]
+    else:
+        with pytest.raises(hedgerow.InvalidInput, match=rf"seek\(1, {steps}\) skips all"):
+            train(last_step)

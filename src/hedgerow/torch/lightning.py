@@ -228,6 +228,13 @@ class _Fit:
             )
 
     def end_epoch(self) -> None:
+        if self._is_loaded and not (self._stepped_at or self._step or self._is_spent):
+            for began in (cursor.trained for cursor in cursors):
+                if began and began.start and began.epoch >= int(self._shared[0]):
+                    raise InvalidInput(
+                        f"Lightning resumes at the start of an epoch, and seek{began[:2]} skips all of it: a"
+                        " checkpoint from an epoch's last step resumes in the next epoch, where done is 0"
+                    )
         epoch = self.latest.began.epoch if self.latest and self._stepped_at else 0
         if self._stepped_at:
             self._shared[1] = self._stepped_at
