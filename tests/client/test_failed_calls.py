@@ -200,6 +200,24 @@ def test_a_refusal_after_the_same_calls_lost_try_is_final_once_that_is_barred(ow
     assert own.snapshot("main").count() == 101
 
 
+@pytest.mark.parametrize("refusal", [InvalidInput, WrongStore, Unauthorized, HedgerowError])
+def test_a_call_whose_lost_try_landed_is_never_reported_as_refused(own, monkeypatch, refusal):
+    landed, send = [], Embedded.send
+
+    def losing_then_refusing(transport, request, *rest):
+        if not isinstance(request, Operation):
+            return send(transport, request, *rest)
+        if landed:
+            raise refusal("no")
+        landed.append(send(transport, request, *rest))
+        raise Unavailable("silent")
+
+    monkeypatch.setattr(Embedded, "send", losing_then_refusing)
+    with pytest.raises(Unavailable) as raised:
+        own.create_branch("new")
+    assert own.result(raised.value.op_id).name == "new"
+
+
 def test_a_refusal_of_a_try_that_has_landed_meanwhile_gives_way_to_its_answer(own, monkeypatch):
     first = OPERATIONS["import"](own)
     failing(monkeypatch, InvalidInput("the types clash"), kinds=Operation)

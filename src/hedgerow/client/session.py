@@ -118,6 +118,10 @@ class Session:
             return self._submit(msgspec.structs.replace(request, ticket=ticket or 0), data)
         except Unauthorized as error:  # With no ticket, the op id has an outcome.
             raise (error if ticket else Unsettled.of(error, request.op_id)) from None
+        except HedgerowError as error:
+            if ticket or type(refusal) is not Unavailable or isinstance(error, OpIdReused):
+                raise
+            raise refusal from None  # This call's lost try has landed.
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
