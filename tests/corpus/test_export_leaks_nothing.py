@@ -54,7 +54,7 @@ def test_replaced_words_are_in_no_column(lab, format, corpus, text):
         assert "attic" in found or corpus == "two turns" or name == "alignment"
 
 
-@pytest.mark.parametrize("way", ["branch", "merge", "subset", "branch of a subset"])
+@pytest.mark.parametrize("way", ["branch", "merge", "subset", "branch of a subset", "merged subsets"])
 def test_a_supervisions_replaced_words_are_found_through_its_history(store, n, tmp_path, way):
     files = {
         "supervisions.jsonl": jsonl(SAID | MORE, SAID | {"id": "b"}),
@@ -73,9 +73,27 @@ def test_a_supervisions_replaced_words_are_found_through_its_history(store, n, t
         store.pin(n.main, ref := n.pin, where="id == 'a'")
     if way == "branch of a subset":
         store.create_branch(ref := n.team, n.pin)
+    if way == "merged subsets":
+        store.create_branch(n.team, n.pin).import_rows({"id": ["a"], "text": ["I am X"]}, replace=True)
+        store.pin(n.team, n.second, where="id == 'a'")
+        store.create_branch(ref := n.trunk)
+        store.merge(n.second, ref)
     export_snapshot(store.snapshot(ref), tmp_path / "out", "parquet", where="id == 'a'")
     [row] = pq.read_table(next((tmp_path / "out").glob("*.parquet"))).to_pylist()
     assert (row["alignment"], json.loads(row["custom"])) == (None, {"room": "attic"})
+
+
+@pytest.mark.parametrize(("change", "stays"), [({"text": ["I am"]}, False), ({"gender": ["F"]}, True)])
+def test_phones_go_with_their_text_and_not_with_a_gender(lab, change, stays):
+    said = SAID | {"gender": "M", "alignment": {"phone": [["M", 0, 0.5], ["ZH", 0.5, 0.5]]}}
+    lab.load(CORPORA["supervision"] | {"supervisions.jsonl": jsonl(said), "r.wav": wav(0, 2)})
+    lab.store.branch("main").import_rows({"id": ["a"], **change}, replace=True)
+    assert ('"zh"' in exported(lab, "parquet")) == stays
+
+
+def test_a_row_that_says_nothing_keeps_its_custom(lab):
+    lab.store.create_branch("main").import_rows({"id": ["a"], "recording_id": ["r"], "custom": ["attic"]})
+    assert "attic" in exported(lab, "parquet")
 
 
 UNKNOWN = pytest.mark.xfail(strict=True, reason="a copy has no earlier rows, which show the replaced words")

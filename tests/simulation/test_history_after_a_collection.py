@@ -10,7 +10,7 @@ from hedgerow.engine.landing.batch import Proposal
 from hedgerow.engine.writing import whole_commits
 from hedgerow.errors import NotFound
 from hedgerow.format import records
-from hedgerow.service import messages
+from hedgerow.service import messages, questions
 from hedgerow.service.changes import GetHistory
 from hedgerow.service.registry import serve
 
@@ -195,3 +195,27 @@ def test_a_row_whose_op_record_an_earlier_release_lost():
         assert (await ask(world, "main"))[0] == before
 
     simulate(0, story)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_past_rows_are_those_of_the_commit_before_and_after_a_collection(seed):
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        for name, texts in ("lost", ["never"]), ("job", ["first", "second"]):
+            await history.branch(name, "main")
+            for text in texts:
+                await history.do(
+                    messages.ImportRows, name, True, data=pa.table({"id": ["a"], "text": [text]})
+                )
+        head = (await history.merge("job", "main")).id
+        await history.do(messages.ImportRows, "main", True, data=pa.table({"id": ["a"], "text": ["later"]}))
+        for name in "lost", "job":
+            await history.delete(name)
+        for _ in range(2):
+            request, engine = questions.PastRows(head, ["text"]), (await world.start()).engine
+            _, found = await serve(engine, None, OWNER, request, pa.table({"id": ["a", "absent"]}))
+            assert found["text"].to_pylist() == ["first", "second"]
+            await collect(process)
+
+    simulate(seed, story)

@@ -71,17 +71,27 @@ def is_of_other_words(alignment: object, text: object) -> bool:
     return False
 
 
+def has_no_words(alignment: object) -> bool:
+    """Whether it has only other tiers, such as phones, which spell a text and cannot be checked against one."""
+    with suppress(TypeError, ValueError, AttributeError, RecursionError):
+        tiers = json.loads(alignment).keys()  # type: ignore[arg-type]
+        return bool(tiers) and not any("word" in name.lower() for name in tiers)
+    return False
+
+
 def words_in(value: object) -> set[str]:
     if isinstance(value, dict | list):
         return set[str]().union(*map(words_in, value.values() if isinstance(value, dict) else value))
     return set(re.findall(r"\w+", value.casefold())) if isinstance(value, str) else set()
 
 
-def without_words(custom: Any, words: set[str]) -> Any:
-    """A JSON object, less the fields that have any of these words."""
+def without_words(custom: Any, words: set[str], spared: str = "") -> Any:
+    """A JSON object, less the fields that have any of these words, unless their names have `spared` in them."""
     with suppress(TypeError, ValueError, AttributeError, RecursionError):
         kept = {
-            name: value for name, value in json.loads(custom).items() if words.isdisjoint(words_in(value))
+            name: value
+            for name, value in json.loads(custom).items()
+            if (spared and spared in name.lower()) or words.isdisjoint(words_in(value))
         }
         return json.dumps(kept, ensure_ascii=False, sort_keys=True)
     return custom

@@ -16,6 +16,7 @@ from hedgerow.corpus.supervisions import (
     SAID_COLUMNS,
     are_lhotses,
     corrected,
+    has_no_words,
     is_of_other_words,
     replaced_words,
     without_words,
@@ -57,23 +58,28 @@ def _without_past_words(
     """A row that is one supervision does not say what its words were, but its earlier rows do. A copy has none."""
     said = [name for name in SAID_COLUMNS if name in rows.schema.names]
     cells = rows.select(["id", *said, *copies]).to_pylist()
-    if not (ids := [row["id"] for row in cells if any(row[name] for name in copies)]):
+    if not (asked := {row["id"]: row for row in cells if any(row[name] for name in copies)}):
         return rows
-    earlier, copied = defaultdict[str, set[str]](set), set()
-    for past in snapshot.session.fetch(PastRows(snapshot.id, said), pa.table({"id": ids})).to_pylist():
-        earlier[past["id"]] |= words_in(past["text"])
-        if past["message"] is None or past["message"].startswith(_COPIED):
+    earlier, copied = defaultdict[str, list[dict[str, str | None]]](list), set()
+    for past in snapshot.session.fetch(
+        PastRows(snapshot.id, said), pa.table({"id": list(asked)})
+    ).to_pylist():
+        if (message := past["message"]) is None or message.startswith(_COPIED):
             copied.add(past["id"])
-    for row in cells:
-        gone = earlier[row["id"]] - words_in([row[name] for name in said])
-        if (
-            (gone or row["id"] in copied)
-            and "text" in row
-            and is_of_other_words(row.get("alignment"), row["text"])
+        if (row := asked.get(past["id"])) and (was := {it: past[it] for it in said if past[it] != row[it]}):
+            earlier[past["id"]].append(was)
+    for row in (asked[each] for each in asked.keys() & {*earlier, *copied}):
+        pasts, alignment = earlier[row["id"]], row.get("alignment")
+        gone = words_in(pasts) - words_in([row[name] for name in said])
+        is_doubted = "text" in row and bool(gone or row["id"] in copied)
+        if (is_doubted and is_of_other_words(alignment, row["text"])) or (
+            has_no_words(alignment) and not gone.isdisjoint(words_in([each.get("text") for each in pasts]))
         ):
             row["alignment"] = None
             notes += [_LEFT_OUT] * (_LEFT_OUT not in notes)
-        row |= {name: without_words(row[name], gone) for name in copies if gone}
+        # A phone is no copy of a gender or a speaker, though all may be "M".
+        spared = {"alignment": "phon", "custom": ""}
+        row |= {name: without_words(row[name], gone, spared[name]) for name in copies if gone and row[name]}
     for name in copies:
         rows = _with(rows, name, [row[name] for row in cells])
     return rows

@@ -1,6 +1,7 @@
 """Every row that some ids have had, so that an export can tell which words a correction replaced."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -12,28 +13,51 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import knows
-from hedgerow.format.claims import POSITION_BITS, claim_ids, distinct
+from hedgerow.errors import NotFound
+from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 
 _MESSAGE_CHARACTERS = 32
 
 
 async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: Sequence[str]) -> pa.Table:
     """Any versions after the first are the sources of the subsets that it comes from."""
-    claims, known = claim_ids(engine.store.secret, ids), []
+    claims, known, unknown = claim_ids(engine.store.secret, ids), [], []
     for version in versions:
-        stored = (await lookup.probe_past(engine, version, claims)).spread().addresses
-        known.append(stored[await knows(version, stored)])
+        stored = await _rows_among(
+            engine, (await lookup.probe_past(engine, version, claims)).spread().addresses
+        )
+        known.append(stored[is_known := await knows(version, stored)])
+        unknown.append(stored[~is_known])
     rows = distinct(np.concatenate(known))
-    entries = await engine.log.get(distinct(rows >> POSITION_BITS).tolist())
-    rows = rows[np.isin(rows >> POSITION_BITS, [n for n, each in entries.items() if each.producer is None])]
-    texts: list[list[str]] = [[] for _ in rows]
+    rows = await _with_replaced(engine, rows, np.setdiff1d(np.concatenate(unknown), rows))
+    texts = {name: np.full(len(rows), None, object) for name in names}
     async for group, found in layouts.read(engine.segments, rows, names):
-        for column in (each for each in found.values() if each.type in (pa.string(), pa.large_string())):
-            for at, cell in zip(group.tolist(), column.to_pylist(), strict=True):
-                texts[at] += [cell] if cell else []
+        for name, column in found.items():
+            if name in texts and column.type in (pa.string(), pa.large_string()):
+                texts[name][group] = column.to_numpy(zero_copy_only=False)
     messages = [
         each.message[:_MESSAGE_CHARACTERS] if isinstance(each, Commit) else None
         for each in await writers(engine, rows)
     ]
-    columns = pa.array(map(" ".join, texts), pa.string()), pa.array(messages, pa.string())
-    return pa.table([await lookup.ids_at(engine, rows), *columns], ["id", "text", "message"])
+    columns = [pa.array(each, pa.string()) for each in (messages, *texts.values())]
+    return pa.table([await lookup.ids_at(engine, rows), *columns], ["id", "message", *texts])
+
+
+async def _rows_among(engine: Engine, stored: I64) -> I64:
+    entries = await engine.log.get(distinct(stored >> POSITION_BITS).tolist())
+    return stored[np.isin(stored >> POSITION_BITS, [n for n, it in entries.items() if it.producer is None])]
+
+
+async def _with_replaced(engine: Engine, rows: I64, others: I64) -> I64:
+    """The merge of a subset brings a row without those that it replaced. The commit that wrote it knows them."""
+    asked = rows
+    while len(others) and len(asked := asked[asked >> POSITION_BITS > others.min() >> POSITION_BITS]):
+        is_known = np.zeros(len(others), bool)
+        for commit in {each.id for each in await writers(engine, asked) if isinstance(each, Commit)}:
+            with suppress(
+                NotFound
+            ):  # Before format 5, a revert could bring the row of a branch that has gone.
+                is_known |= await knows(await engine.commits.version(commit), others)
+        asked, others = others[is_known], others[~is_known]
+        rows = np.union1d(rows, asked)
+    return rows
