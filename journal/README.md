@@ -161,6 +161,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [stricter-witness-on-subsets](stricter-witness-on-subsets.md) | The laws' witness demands each refusal on a subset's branch. | In part: the notes of missed undos have gone. |
+| [ending-the-known-bugs](ending-the-known-bugs.md) | What the redesigns cost in lines and speed, what testers found in them, and what they left. | Record |
 | [long-tests-first](long-tests-first.md) | One run on most cores, with the long tests first on half of the workers. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
