@@ -11,4 +11,8 @@ A model that tested the elections found it by asking what else can change a memb
 
 **The fix.** The mark says that one vacancy was committed, so it keeps that vacancy's term. Any seat that is given later outranks it. `tests/metadata/test_late_away_marks.py` plays the case on the real replicas.
 
+**A late report did the same.** A voter checked only that its life and promise were as it had reported. But a cold start also goes by the report's seats, and by whether it was sound, and both can change within one promise.
+So a member could report while its disk was bad, recover, and vote on that report after two others were harmed. The one good disk that knew of D's return was then not asked.
+It takes a report that is late by a whole restart, and no storm met it. A second model found it by asking at what moment the proof counts the bad disks. A member now votes only if its whole standing is as reported. The same file plays both cases.
+
 **The kind.** A fact was stamped with the time at which it was said, and not the time at which it was true.

@@ -18,8 +18,9 @@ def accepts(member, request):
 
 
 def test_a_vote_request_works_only_on_the_life_and_promise_that_it_names():
+    tail = Position(8, 99, b"")
     request = VoteRequest(
-        term=9, candidate_life=1, tail=Position(8, 99, b""), store="ours", life=2, promise=0, seats={}
+        term=9, candidate_life=1, tail=tail, store="ours", life=2, standing=FOUNDED.standing, seats={}
     )
     assert accepts(Member("B", "ABC", 2, FOUNDED.load()), request)
     assert not accepts(Member("B", "ABC", 3, FOUNDED.load()), request)

@@ -1,5 +1,8 @@
-"""A deposed leader may still mark a seat as away. That must not make the others forget that it was given back."""
+"""A late mark or report may still say that a seat is away. That must not hide that it was given back."""
 
+import dataclasses
+
+import msgspec
 from journal_world import EMPTY, FOUNDED
 
 from hedgerow.metadata.messages import AWAY, VACANT, Poll, Report, Vote, VoteRequest
@@ -10,13 +13,15 @@ class Lockstep:
     """Replicas that tick, and hear each other, only when the test says so. All else that they send is lost."""
 
     def __init__(self):
-        self.disks, self.lives = dict.fromkeys("ABCDE", FOUNDED), 0
+        self.disks, self.lives, self.replicas = dict.fromkeys("ABCDE", FOUNDED), 0, {}
         self.restart()
 
     def restart(self, **disks):
+        self.restart_only(**self.disks | disks)
+
+    def restart_only(self, **disks):
         self.disks |= disks
-        self.replicas = {}
-        for name, disk in self.disks.items():
+        for name, disk in disks.items():
             saved, self.lives = disk.load(), self.lives + 1
             self.replicas[name] = Replica(name, "ABCDE", self.lives, saved.standing, saved.chain)
 
@@ -84,3 +89,66 @@ def test_a_write_is_kept_though_a_deposed_leader_marked_one_of_its_holders_as_aw
     step.restart(B=EMPTY, C=EMPTY)
     assert not step.drive("A", "BCDE", leads) or write in step.replicas["A"].chain
     assert step.drive("D", "ABCE", leads) and write in step.replicas["D"].chain
+
+
+def asks_after_hearing(**late):
+    def until(replica):
+        for name, report in late.items():
+            replica.receive(name, report)
+        return asks_for_votes(replica)
+
+    return until
+
+
+def send_away(step):
+    """Returns the disks from while D is away."""
+    assert step.drive("B", "ACDE", leads)
+    step.replicas["B"].leadership.give_up("D")
+    assert step.drive("B", "ACE", lambda it: leads(it) and it.known_seat("D").life == AWAY)
+    step.lose_leader("ABCDE")
+    return dict(step.disks)
+
+
+def check_a_cold_start_with_a_late_report(step, report, old, heard):
+    """A recovers in the term of its report. Then B and C are harmed, and only D has the last write."""
+    assert step.drive("B", "ACD", lambda it: leads(it) and step.replicas["A"].is_voter)
+    assert step.replicas["A"].standing.promise == report.promise
+    disk = step.disks["B"]
+    damaged = dataclasses.replace(disk, standing=msgspec.structs.replace(disk.standing, is_sound=False))
+    write = step.replicas["B"].propose(99, b"acknowledged")
+    assert step.drive("B", "CD", lambda it: it.chain.committed == write)
+
+    step.restart_only(B=damaged, C=old["C"])
+    assert step.drive("B", heard, asks_after_hearing(A=report), Poll | Report)
+    assert not step.drive("B", "ACE", leads) or write in step.replicas["B"].chain
+    step.lose_leader("ABCDE")
+    assert step.drive("D", "ABCE", leads) and write in step.replicas["D"].chain
+
+
+def test_a_write_is_kept_though_a_member_reported_the_seats_of_a_rival():
+    step, polls = Lockstep(), Poll | Report
+    old = send_away(step)
+    early = {name: step.replicas[name]._report("A") for name in "BC"}
+    assert step.drive("E", "BC", asks_for_votes, polls)
+    step.lose_leader("ABCDE")
+    assert step.drive("B", "ACD", leads)
+
+    step.restart_only(A=old["A"])
+    step.lose_leader("BCD")
+    assert step.drive("B", "ACD", asks_for_votes, polls)
+    assert step.drive("A", "E", asks_after_hearing(**early), polls)
+    step.lose_leader("A")
+    report = step.replicas["A"]._report("B")
+    assert step.drive("B", "CD", leads)
+    check_a_cold_start_with_a_late_report(step, report, old, "CE")
+
+
+def test_a_write_is_kept_though_a_member_reported_just_before_it_was_sound():
+    step = Lockstep()
+    old = send_away(step)
+    assert step.drive("B", "ACD", leads)
+
+    step.restart_only(A=EMPTY)
+    step.lose_leader("BCD")
+    assert step.drive("B", "ACD", lambda it: it.leadership, Poll | Report | VoteRequest | Vote)
+    check_a_cold_start_with_a_late_report(step, step.replicas["A"]._report("B"), old, "CDE")

@@ -28,6 +28,18 @@ Seats: TypeAlias = dict[str, Seat]
 """By zone. It is never changed in place."""
 
 
+class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a member keeps on disk beside its batches."""
+
+    promise: int = 0
+    is_sound: bool = False
+    """False from when its files were found missing or damaged, until it has caught up."""
+    store: str = ""
+    """The store's id, once that is committed."""
+    seats: Seats = {}
+    """Those of the term that it promised."""
+
+
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
     pass
 
@@ -57,7 +69,7 @@ class VoteRequest(_Message, frozen=True):
     tail: Position
     store: str
     life: int
-    promise: int
+    standing: Standing
     """With `life`, what the receiver reported. If either has changed, it refuses."""
     seats: Seats
 
@@ -131,18 +143,6 @@ class Synced(_Message, frozen=True):
 Message: TypeAlias = Poll | Report | VoteRequest | Vote | Refusal | Append | Ack | Missed | Snapshot | Synced
 Letter: TypeAlias = tuple[str, Message]
 """A message, and the member that it is for."""
-
-
-class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a member keeps on disk beside its batches."""
-
-    promise: int = 0
-    is_sound: bool = False
-    """False from when its files were found missing or damaged, until it has caught up."""
-    store: str = ""
-    """The store's id, once that is committed."""
-    seats: Seats = {}
-    """Those of the term that it promised."""
 
 
 class Write(msgspec.Struct, frozen=True, gc=False):

@@ -10,8 +10,8 @@ emptied, damaged, or put back to last week while its process was not running.
    of an older term is not enough: an acknowledgement from its last life may still be on its way, and count. A sitting
    leader therefore holds a new election for each newcomer.
 3. A candidate first collects reports, and then sends vote requests that each name a report. A member votes only if its
-   life and its promise are still those of the report, and its journal is no better than the candidate's. The new
-   term exceeds every reported promise.
+   life and its standing (its promise, its seats, and whether it is sound) are still those of the report, and its
+   journal is no better than the candidate's. The new term exceeds every reported promise.
 4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members that
    are not *away*, and a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
@@ -381,13 +381,12 @@ class Replica:
         tail, store, seats = self.chain.tail, self.standing.store, self.standing.seats
         for name, report in election.reports.items():
             if name != self.me:
-                request = VoteRequest(
-                    election.term, self._life, tail, store, report.life, report.promise, seats
-                )
+                reported = Standing(report.promise, report.is_sound, report.store, report.seats)
+                request = VoteRequest(election.term, self._life, tail, store, report.life, reported, seats)
                 self._letters.append((name, request))
 
     def _on_vote_request(self, sender: str, request: VoteRequest) -> None:
-        is_as_reported = (request.life, request.promise) == (self._life, self.standing.promise)
+        is_as_reported = (request.life, request.standing) == (self._life, self.standing)
         counts_for_nothing = not self.is_voter and are_foreign(request.store, self.standing.store)
         if is_as_reported and (self.chain.tail <= request.tail or counts_for_nothing):
             self._follow(sender, request.term, request.seats)
