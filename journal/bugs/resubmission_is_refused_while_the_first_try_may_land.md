@@ -21,5 +21,6 @@ Nothing lies between those two. The earlier try may still be in the network, und
 **Since.** The error claims nothing. If the store refuses to bar, it is `Unauthorized` and `Unavailable` at once, with the op id, so the process keeps no set of its doubts. Its class is still named `Unauthorized`, for programs that record the name, and a command exits with 1, so that scripts do not retry for ever.
 
 A call whose own first try was lost still raised `Unavailable` at once for such a refusal. The refusal of a partial revert made that ordinary, and a fault run on three nodes failed on it. That call now bars and resubmits too.
+A run on five nodes then failed in the same way once, probably as the resubmission lost a try. So it bars up to eight times.
 
 **Tests.** `tests/client/test_failed_calls.py` and `tests/simulation/test_barred_tries.py`.

@@ -218,6 +218,15 @@ def test_a_call_whose_lost_try_landed_is_never_reported_as_refused(own, monkeypa
     assert own.result(raised.value.op_id).name == "new"
 
 
+@pytest.mark.parametrize(("losses", "error"), [(3, InvalidInput), (100, Unavailable)])
+def test_so_it_is_if_resubmissions_lose_tries_too_but_not_for_ever(own, monkeypatch, losses, error):
+    tries = [Unavailable("silent"), InvalidInput("no")] * losses
+    failing(monkeypatch, *tries, InvalidInput("no"), kinds=Operation)
+    with pytest.raises(error, match="no"):
+        OPERATIONS["import"](own)
+    assert own.result("op") is None
+
+
 def test_a_refusal_of_a_try_that_has_landed_meanwhile_gives_way_to_its_answer(own, monkeypatch):
     first = OPERATIONS["import"](own)
     failing(monkeypatch, InvalidInput("the types clash"), kinds=Operation)

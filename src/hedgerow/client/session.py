@@ -40,6 +40,8 @@ _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 _MOST_RENEWALS = 8
 """A transfer that is cut every time must not start its timeout again for ever."""
+_MOST_BARS = 8
+"""Each resubmission behind a bar can lose a try of its own."""
 _GIVEN_UP_SECONDS = 2.0
 """How long a call that was given up is still retried. It may be one that tidies up."""
 
@@ -85,9 +87,9 @@ class Session:
         except OpIdReused:
             raise
         except Unavailable as error:
-            if not isinstance(error.__cause__, HedgerowError):
+            if not _is_refusal_in_doubt(error):
                 raise
-            outcome = self._submit_alone(request, data, error)  # A refusal followed a try with no answer.
+            outcome = self._submit_alone(request, data, error)
         except HedgerowError as refusal:
             if isinstance(given.op_id, op_ids.Drawn):
                 raise
@@ -101,7 +103,9 @@ class Session:
             return uploads.import_rows(replace(self, token=None, doubted=set()).call, request, data)
         return self.call(request, data)
 
-    def _submit_alone(self, request: Operation, data: pa.Table | None, refusal: HedgerowError) -> Any:
+    def _submit_alone(
+        self, request: Operation, data: pa.Table | None, refusal: HedgerowError, bars: int = _MOST_BARS
+    ) -> Any:
         """A refusal that is not recorded is final only once no earlier try can land. So bar those first."""
         try:
             ticket = self.call(BarTries(request.op_id, request.target, fingerprint(request, "")))
@@ -119,6 +123,8 @@ class Session:
         except Unauthorized as error:  # With no ticket, the op id has an outcome.
             raise (error if ticket else Unsettled.of(error, request.op_id)) from None
         except HedgerowError as error:
+            if _is_refusal_in_doubt(error) and bars > 1:
+                return self._submit_alone(request, data, error, bars - 1)
             if ticket or type(refusal) is not Unavailable or isinstance(error, OpIdReused):
                 raise
             raise refusal from None  # This call's lost try has landed.
@@ -177,6 +183,11 @@ class Session:
         from hedgerow.client.local.embedded import Embedded
 
         return Embedded(self.target)
+
+
+def _is_refusal_in_doubt(error: HedgerowError) -> bool:
+    """Whether `exchange` met a refusal after a try that got no answer."""
+    return type(error) is Unavailable and isinstance(error.__cause__, HedgerowError)
 
 
 def _checked(request: R) -> R:
