@@ -23,4 +23,7 @@ It left 35 GB of temporary files.
 Besides, the linters run beside the tests, the package is built once, four shared clusters start at a time, and a test that passes empties its folder.
 pytest's own `tmp_path_retention_policy` would do the last, but it hands the same path to the next test while the last one's store may still be open.
 
+**The result.** `.ci/run` in a new clone on 32 idle cores took 10 min 6 s: 8 min 44 s for 10,547 tests, and the rest to install. It leaves about 1 GB. The changes were not timed apart, and the nodes had lost etcd meanwhile.
+The longest test takes over three minutes, so more workers would gain little.
+
 Not tried: forking a node's roles from one process that has done the imports.
