@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+import hedgerow
 from hedgerow import Conflict
 from hedgerow.engine.writing import reverted
 
@@ -246,3 +247,24 @@ def test_a_revert_that_finds_its_rows_back_already_still_refuses_the_work(store,
     team.import_rows({"id": ["a"]}, restore=True)
     store.merge(n.main, other.name)
     assert_refused(store, n.other, n.team, store.revert(merge.id, n.team))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the fork had the rows from the trunk")
+def test_a_fork_that_merged_the_source_of_another_branchs_reverted_merge_is_refused(tmp_path):
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("left")
+    right, other, job = (store.create_branch(name, "left") for name in ("right", "other", "job"))
+    job.import_rows({"id": ["a"]})
+    for trunk in "right", "left":
+        store.merge("job", trunk)
+    other.import_rows({"id": ["b"]})
+    merge = store.merge("right", "other")
+    store.merge("other", "right")
+    store.create_branch("fork", "left").import_rows({"id": ["c"]})
+    store.merge("right", "left")
+    right.import_rows({"id": ["d"]})
+    store.merge("right", "fork")
+    store.revert(merge.id, "left")
+
+    with pytest.raises(hedgerow.Conflict):
+        store.merge("fork", "left")
