@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 import hedgerow
 from hedgerow.api.access import OWNER
-from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import epochs
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.log_pages import encode_block
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.engine.operations import directory
+from hedgerow.folder.opening import open_folder
 from hedgerow.format import masks, pack, records, segment, tree
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.pack import Base, Node

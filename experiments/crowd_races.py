@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 import hedgerow
 from hedgerow.engine.landing.reservation import Reservations
-from hedgerow.engine.writing.merges import Merge
+from hedgerow.engine.merging.merges import Merge
 
 
 def crowd(workers, races):

@@ -8,9 +8,9 @@ import sys
 from pathlib import Path
 from unittest.mock import patch
 
-from hedgerow.metadata.election import Election
+from hedgerow.cluster.journal.consensus.election import Election
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests/metadata"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/consensus"))
 from failovers import Settled, report
 
 

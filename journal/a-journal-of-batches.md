@@ -54,7 +54,7 @@ Smaller choices:
 
 ## The checks, and what they found
 
-The model (`tests/metadata/journal_model.py`) has no wrong state at these bounds:
+The model (`tests/consensus/journal_model.py`) has no wrong state at these bounds:
 
 | members | elections after the first | restarts, with any disk | states |
 | --- | --- | --- | --- |

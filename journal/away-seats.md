@@ -8,7 +8,7 @@
 The leader vacates the seat by an election. Once that is committed, both survivors have every committed batch, and will have all later ones. A second election marks the seat away.
 A cold start skips a member only if every intact report of the others says so: one of those is a good disk, and would know if the member had been seated again.
 
-Each looser rule loses an acknowledged write with one bad disk. `tests/metadata/away_model.py` finds them all:
+Each looser rule loses an acknowledged write with one bad disk. `tests/consensus/away_model.py` finds them all:
 
 | rule | how the write is lost | states searched |
 | --- | --- | --- |
@@ -16,7 +16,7 @@ Each looser rule loses an acknowledged write with one bad disk. `tests/metadata/
 | One report that it is away is enough | The member returns, and makes a majority with the leader. The leader's disk goes back to when it was away. | 1,000 |
 | Mark it away in one step, or skip a seat that all say is vacant | One member has voted for the vacancy, but lacks the last batch. The other's disk goes back to an earlier absence. | 40,000 to 48,000 |
 
-The first two are also planted in the real code, in `tests/metadata/test_away_seats.py`. Storms meet them in 2 and 3 seeds of 120.
+The first two are also planted in the real code, in `tests/consensus/test_away_seats.py`. Storms meet them in 2 and 3 seeds of 120.
 A prototype asked every intact report, those of away members too. Then, with two of five away, one that returned with its old seats held up a cold start that would have succeeded without it.
 
 The mark first took the term of its own election, which [lost a write on five members](bugs/a_late_mark_outranked_a_later_seat.md). It now keeps the term of the vacancy.
@@ -42,7 +42,7 @@ Adding old disks and vacancies to the model of seats gave 1.3 million states for
 Three changes made it useful. It starts after a given past, such as "vacated, away, seated again". Its check looks one whole election ahead. And it forgets who voted once a term is won.
 
 With three members, one more election and one harmed disk, no state is wrong after the pasts `n`, `v`, `va`, `vas` and `vasv`, which have 17,000 to 114,000 each. Nor is any after `va` with two harmed disks in turn.
-Five members did not finish in minutes, so those rest on the argument in `metadata/replica.py`, and on the storms.
+Five members did not finish in minutes, so those rest on the argument in `cluster/journal/consensus/replica.py`, and on the storms.
 
 Our first storms had a cold start without a member in one run of ten, since their faults seldom let a leader last. With longer absences and fewer other faults it is four of ten, and only then did they catch the planted rules.
 3,000 further storms of three, five and seven members passed, 1,233 of them with such a cold start.

@@ -19,7 +19,7 @@ A killed leader's connections close. A deaf one is heard, but hears nothing, and
 With 15 of 31 failed, the last gives 140/250 if killed, 610/650 if silent and 1160/1580 if deaf, in 20 trials.
 
 Rank alone is enough in these trials, and so are random waits with refusals, which are even quicker when several die. We keep rank since it also puts a starved or unfit machine last, and refusals since ranks can differ
-between candidates who hear different members. Where a split is forced, a refusal ends it within 0.4 s, and waiting does not (`tests/metadata/test_elections.py`).
+between candidates who hear different members. Where a split is forced, a refusal ends it within 0.4 s, and waiting does not (`tests/consensus/test_elections.py`).
 
 - **No timer of its own.** A prototype waited 20 ms for each better member, which needs a second clock beside the ticks. The best candidate now goes at once if everyone but the lost leader has answered, so the usual failover waits for nothing.
 - **Only those that could win count as better.** Otherwise a cold start waits for every member with a fitter machine and a shorter journal.

@@ -13,7 +13,7 @@
 | Write on a scratch branch, and merge | Not built. A merge suppresses what a write refuses, it would get past a protected branch, and a kill leaves the branch behind. |
 | Attach before the rows | Impossible: a key needs its row. |
 | Make the length a column | Not built. Every row of 0.6.0 would differ from its rerun. |
-| The request carries the keys, and one draft joins both (chosen) | `engine/writing/measures.py`, in the place of the importer's queue of keys and its retries. |
+| The request carries the keys, and one draft joins both (chosen) | `engine/drafting/measures.py`, in the place of the importer's queue of keys and its retries. |
 
 A revert leaves the importer's values of audio that its commit brought. They follow from that audio, so they are right whenever it returns, and a rerun restores nothing.
 The first draft left them only where the row left too. In 2 of 40 random histories a merge had brought a hidden value, and its revert on the other branch took a length that showed.

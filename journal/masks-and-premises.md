@@ -19,7 +19,7 @@ segment is not seen. Small masks of a leaf share one sorted array, so a scattere
 
 **Premises by cell.** For a cell that it changes, a plan needs only that the *unseen* rivals at that cell stay absent, and that
 its own segment's shadow stays. The old segment that it overlays is not watched at all. For a row that it leaves alone it needs
-nothing but one counter of removals, since only a removal can take a row away. `engine/writing/draft.py` has the argument.
+nothing but one counter of removals, since only a removal can take a row away. `engine/drafting/draft.py` has the argument.
 
 **The write's plan is the merge's plan.** A plan is right on any head where its premises hold, and a fork's first write was planned
 on a head of the trunk. So the commit keeps the plan, and the merge proposes it again. 0.3.0 did this only for a write with no rivals.

@@ -5,7 +5,7 @@ Members were known only by zone, and the proof took it that a zone's earlier pro
 ## Seats
 
 Each zone has a seat: a term, and the one life that may vote. A candidate takes the latest seats that its reports name, and gives a new one to each life that reported without it.
-Votes and batches carry the seats, and a member syncs them with its promise. `metadata/replica.py` has the argument. It needs no new step, since a newcomer already took an election.
+Votes and batches carry the seats, and a member syncs them with its promise. `cluster/journal/consensus/replica.py` has the argument. It needs no new step, since a newcomer already took an election.
 
 A silent zone keeps its seat. Otherwise an election among three of five would leave only three voters.
 
@@ -23,7 +23,7 @@ A machine whose seat is out of date is heard only if the cluster file names it. 
 
 ## Checks
 
-`tests/metadata/seat_model.py` has 346,231 states for three zones, one of them with two machines, and two elections, counting those that cannot be won. It now leaves those out, and has 2,033,281 with one restart. None is wrong. Of its five rules, we have seen three to be needed.
+`tests/consensus/seat_model.py` has 346,231 states for three zones, one of them with two machines, and two elections, counting those that cannot be won. It now leaves those out, and has 2,033,281 with one restart. None is wrong. Of its five rules, we have seen three to be needed.
 In the simulator a minority of zones get a second machine. Each member changes between the two at any time, and partitions give both sides a majority of zones. 3,000 such storms passed, with old, empty and damaged disks where five zones leave room for one.
 
 ## Limits and cost

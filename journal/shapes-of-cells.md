@@ -10,7 +10,7 @@
 | Rule on one example, and derive the rest as arrays (chosen) | The rules keep one home, and any case gains, foreseen or not. |
 
 The rules only compare names, compare times, and hash names into new ones. So cells whose names are equal in the same places, and whose times are in the same order, take the same path.
-`engine/cells/shapes.py` notes the names that the example makes, makes them for the others, and only then checks which cells fit. A made name often equals a stored one, so the shape cannot be known before.
+`engine/rules/shapes.py` notes the names that the example makes, makes them for the others, and only then checks which cells fit. A made name often equals a stored one, so the shape cannot be known before.
 Times had to be variable too. Otherwise rows from 10,000 segments would be 10,000 shapes.
 
 CPU seconds for 100,000 cells in a folder, on a busy machine, one run each:

@@ -8,7 +8,7 @@
 | Compare every segment that both sides know and hold differently | A trunk with duplicates would pay for all of them in each merge. |
 | Start from each revert that the source lacks, and count (chosen) | It costs up to the size of those reverts. |
 
-The refusals stay as they were, and `engine/writing/left_out.py` counts behind them, so no merge gains a conflict. A cell that the revert wrote counts if all of these hold:
+The refusals stay as they were, and `engine/merging/left_out.py` counts behind them, so no merge gains a conflict. A cell that the revert wrote counts if all of these hold:
 
 - The source shows its content, and the merge rules leave that out for a removal with the revert's time.
 - Nobody ever restored that removal. Otherwise the target took the work, and lost it later.

@@ -21,9 +21,9 @@ def patch():
     from msgspec import msgpack
     from msgspec.structs import replace
 
+    from hedgerow.cluster.journal.consensus.messages import Append, Missed
     from hedgerow.cluster.journal.runner import Runner
     from hedgerow.cluster.settings.secrets import Secrets
-    from hedgerow.metadata.messages import Append, Missed
     from hedgerow.util.tasks import spawn
 
     plain_init, plain_send = Runner.__init__, Runner._send

@@ -9,7 +9,7 @@ A later candidate hears the old leader, and takes its mark for the latest seat. 
 On three members the old leader must itself vote for D's seat, and the model was only searched for three. The storms need two rivals to fail in one term, only one of whom heard D, and 3,000 never had that.
 A model that tested the elections found it by asking what else can change a member's seats.
 
-**The fix.** The mark says that one vacancy was committed, so it keeps that vacancy's term. Any seat that is given later outranks it. `tests/metadata/test_late_away_marks.py` plays the case on the real replicas.
+**The fix.** The mark says that one vacancy was committed, so it keeps that vacancy's term. Any seat that is given later outranks it. `tests/consensus/test_late_away_marks.py` plays the case on the real replicas.
 
 **A late report did the same.** A voter checked only that its life and promise were as it had reported. But a cold start also goes by the report's seats, and by whether it was sound, and both can change within one promise.
 So a member could report while its disk was bad, recover, and vote on that report after two others were harmed. The one good disk that knew of D's return was then not asked.

@@ -6,7 +6,7 @@
 
 **Cause.** A type could only widen, or be freed with its last value. Widening did not count as replacing.
 
-**Fix.** If a column still has the type that the reverted commit gave it, the revert sets the narrowest that holds the earlier type and all that shows (`engine/writing/column_types.py`). That plan rests on no more rows or values arriving, and makes other plans stale.
+**Fix.** If a column still has the type that the reverted commit gave it, the revert sets the narrowest that holds the earlier type and all that shows (`engine/drafting/column_types.py`). That plan rests on no more rows or values arriving, and makes other plans stale.
 Giving values an extension type takes the right to replace. Before any plan lands, the values that it stored are checked against its schema.
 
 **Cost.** Such a revert opens the header of each segment of the column.

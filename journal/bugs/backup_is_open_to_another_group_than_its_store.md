@@ -4,7 +4,7 @@
 
 **Cause.** Only the mode bits of the two folders were compared.
 
-**Fix.** `storage/privacy.py` works out what someone must at least be to reach the copy, from the groups and access control lists of every folder down to it. If such a person could not reach the source, the copy is closed to its group, or to all others.
+**Fix.** `folder/privacy.py` works out what someone must at least be to reach the copy, from the groups and access control lists of every folder down to it. If such a person could not reach the source, the copy is closed to its group, or to all others.
 The copy's parents count too. Otherwise a member could not have run a team's backup that another owns, inside the team's private folder.
 
 **Cost.** Nobody is assumed to be in two groups because they are in one, so a copy may be closed more than needed. A run that may not close its folder is refused, as before.

@@ -8,7 +8,7 @@ Reading the code showed more of the kind. `replace=True` restored a row without 
 
 **Cause.** A subset holds nothing of those ids. Only [removals of rows](removed_sample_returns_on_a_branch_of_a_subset.md) were asked of its source, and only to refuse.
 
-**Fix,** in `engine/writing/forgotten.py` and `revivals.py`.
+**Fix,** in `engine/drafting/forgotten.py` and `revivals.py`.
 
 - A write that gives a removed id a row starts from the source's cell, and the ordinary rules decide. A revert does the same for a row that the filter left out.
 - It is refused if that id and payload had keys, even detached ones, for which the branch has nothing. [Copying them](revert_on_a_subsets_branch_detaches_the_trunks_values.md) was worse than the bug.

@@ -7,7 +7,7 @@
 **Cause.** The caller waited on a `concurrent.futures.Future`, whose lock is taken and released in Python code. An interrupt there left it taken, and the loop then waited for it to deliver the answer.
 An interrupt in a process's first call could also register a loop whose thread had not started.
 
-**Fix.** The answer comes through a `SimpleQueue`, which is written in C and whose `put` never waits. A loop is registered after its thread has started (`client/local/embedded.py`). Backups wait in the same way. It costs nothing.
+**Fix.** The answer comes through a `SimpleQueue`, which is written in C and whose `put` never waits. A loop is registered after its thread has started (`folder/embedded.py`). Backups wait in the same way. It costs nothing.
 
 **Not covered.** The threads that read ahead for a scan or a diff still use futures. An interrupt could hang one of those, but not the loop.
 

@@ -6,7 +6,7 @@ Found by a model that tested the changes to merges. No release had it.
 
 **Cause.** To [count what a revert keeps out](../work-left-out.md), a merge read and probed every claim of each revert that its source lacked.
 
-**Fix.** `engine/writing/revert_reach.py` names the cells from the source's side, by the states of segments, and uses the revert's own only where those are fewer.
+**Fix.** `engine/merging/revert_reach.py` names the cells from the source's side, by the states of segments, and uses the revert's own only where those are fewer.
 
 - A row that is kept out is one that the source holds and the target does not, in a rival of the revert's segment. The revert raised the shadow of each earlier rival, and a later one is contested.
 - A revert removes only a value that differs from the commit before its merge. So the source has it in a segment which that commit lacks, or that commit overlaid it with one which the source lacks. Only keys that the source shows matter.

@@ -4,7 +4,7 @@
 
 **Cause.** The reserve is only room that objects leave free. A collection commits before it deletes, and SQLite could not make its WAL or that file's index.
 
-**Fix.** `writer/ballast` holds real room (`storage/ballast.py`). `gc`, and the delete of a branch, give it up if the disk has under 8 MiB free. It grows by a quarter of what is stored, so small stores stay small. Once given up, it is filled again by the first `gc`, or 64 KiB of writes, that [finds room](gc_leaves_no_ballast_for_the_next_full_disk.md).
+**Fix.** `writer/ballast` holds real room (`folder/ballast.py`). `gc`, and the delete of a branch, give it up if the disk has under 8 MiB free. It grows by a quarter of what is stored, so small stores stay small. Once given up, it is filled again by the first `gc`, or 64 KiB of writes, that [finds room](gc_leaves_no_ballast_for_the_next_full_disk.md).
 
 A first try left it empty to say so. Another thread took a file that had just been made for that.
 

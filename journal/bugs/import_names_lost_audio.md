@@ -7,7 +7,7 @@
 **Cause.** A write named any part that the log had, unless `check` had marked it. Nothing read the part, so the client never sent its bytes.
 
 **Fix.** `parts.find` has every copy of a part hashed before it offers it, and puts it again if fewer than a majority of zones have it. Parts that are as new as the upload are exempt.
-The client sends what fails. Rows that exist name their part for good, so `engine/writing/healing.py` makes that object again, bit for bit: from all its chunks and the
+The client sends what fails. Rows that exist name their part for good, so `engine/payloads/healing.py` makes that object again, bit for bit: from all its chunks and the
 `nonce` and `token` that its entry now keeps, or by patching a copy that is damaged only within the chunks at hand. If neither works and a row of the branch needs it, the import is `InvalidInput`.
 
 **Cost.** A rerun has every node that holds one of its parts read and hash it whole, where it read nothing. Every import of large payloads makes one more probe of the index. Merges, reverts and corrections without a payload read no audio.

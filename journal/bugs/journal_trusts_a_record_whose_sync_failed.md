@@ -15,4 +15,4 @@ The object logs had the same mistake, and two with read errors:
 
 **Cost.** A member's start writes one record. `check`, a hand-over and a slow put read logged objects from the disk.
 
-**Test.** `tests/metadata/test_failed_journal_writes.py` and `tests/storage/test_log_faults.py`.
+**Test.** `tests/consensus/test_failed_journal_writes.py` and `tests/storage/test_log_faults.py`.

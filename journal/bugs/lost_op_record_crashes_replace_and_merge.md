@@ -6,7 +6,7 @@
 
 **Cause.** Four places took it for granted that a segment's or a revert's op id has a record. And a record that a resubmission had made anew was taken for that of the first run.
 
-**Fix.** A record counts only for the segments that it lists. Without one, `engine/writing/descent.py` finds the commit in the history of the refs at hand, as `history` does. If that fails too, the error names the cause.
+**Fix.** A record counts only for the segments that it lists. Without one, `engine/history/descent.py` finds the commit in the history of the refs at hand, as `history` does. If that fails too, the error names the cause.
 
 **Cost.** A search of the history, only where a record is gone.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A merge read no audio. It found the two rows equal by their keys and kept the target's, which named the lost part.
 
-**Fix.** Where both sides' rows have the same audio in different places, the merge verifies both (`engine/writing/mending.py`). If the row that wins names the lost copy,
+**Fix.** Where both sides' rows have the same audio in different places, the merge verifies both (`engine/payloads/mending.py`). If the row that wins names the lost copy,
 it is stored again with the other's places. Its cell and the counts stay as they would have been.
 
 Holding the source's row instead would have mended only equal rows, and an older branch's correction of the transcript would then have brought the lost copy back.

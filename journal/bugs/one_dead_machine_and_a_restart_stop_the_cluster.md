@@ -16,5 +16,5 @@ A mark of a clean stop is on the disk, and comes back with it. The survivor is n
 
 A survivor that has itself led since before the other's last acknowledgement does know all of those. It cannot know of a vote for a third member, nor of what followed that vote. What works is for the two to agree beforehand that the third counts no more.
 
-**Tests.** The rule is in `tests/metadata/journal_model.py`. `tests/metadata/test_witnesses.py` has the storms, and `tests/cluster/journal/test_restarted_processes.py` real processes.
-For whole nodes, `tests/metadata/test_away_seats.py` and `tests/cluster/node/test_restart_beside_a_dead_machine.py`.
+**Tests.** The rule is in `tests/consensus/journal_model.py`. `tests/consensus/test_witnesses.py` has the storms, and `tests/cluster/journal/test_restarted_processes.py` real processes.
+For whole nodes, `tests/consensus/test_away_seats.py` and `tests/cluster/node/test_restart_beside_a_dead_machine.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the last record can be missing from the disk, and that is written again in place.
 
-**Test.** `tests/metadata/test_failed_journal_writes.py`.
+**Test.** `tests/consensus/test_failed_journal_writes.py`.

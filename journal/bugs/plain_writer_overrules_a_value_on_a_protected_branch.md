@@ -12,7 +12,7 @@
 | --- | --- |
 | `prefer`, on the source | It takes the right. Its put is known by having no time. |
 | Merging first, and then merging the other's branch with `prefer="into"` | It takes the right if the value that stays is the caller's and the loser is not. Yielding to someone else's value takes none, as before. |
-| Replacing what another token wrote on another branch | It takes the right (`engine/writing/overruling.py`). |
+| Replacing what another token wrote on another branch | It takes the right (`engine/drafting/overruling.py`). |
 | Writing the same value, and then replacing it | That is also how a job corrects itself, so it merges. A protected branch counts the other's value as `suppressed` when it comes. |
 
 **Cost.** A merge into a protected branch puts every replaced value to the rules, and for a plain writer reads its writers' commits.

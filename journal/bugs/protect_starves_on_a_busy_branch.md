@@ -6,7 +6,7 @@
 
 **Cause.** Both swap the ref outside its queue, so each needed a moment with no landing between its read and its swap.
 
-**Fix.** After two failures they post the notice that has queues wait, and delete it with their swap (`engine/writing/naming.py`). It is bounded as [any reservation](slow_follower_stops_all_merges.md) is.
+**Fix.** After two failures they post the notice that has queues wait, and delete it with their swap (`engine/branching/naming.py`). It is bounded as [any reservation](slow_follower_stops_all_merges.md) is.
 
 **Cost.** The branch's writers then wait for about 0.25 s.
 

@@ -5,7 +5,7 @@
 **How it showed.** The trunk had a job's x, and then got x anew, by `prefer`, by a revert or by a change to y and back. The job detached x. Another branch then attached x, and was merged.
 The job's merge took x with `removed=1`, where the manual promises a `Conflict`. Without the trunk's second x, it was one. Rows went the same way.
 
-**Cause.** The later write is a twin of the first x, which the trunk's second x supersedes. `_loses_late_work` in `engine/cells/merge_rules.py` looked only at the puts that stand, and the second x is older than the removal.
+**Cause.** The later write is a twin of the first x, which the trunk's second x supersedes. `_loses_late_work` in `engine/rules/merge_rules.py` looked only at the puts that stand, and the second x is older than the removal.
 The plain model and the audit's had the same rule, so only the witness saw it.
 
 **Fix.** Where a removal meets a put that stands and has not restored it, the rule asks all of that side's puts of the content, superseded or not. Both models do the same.

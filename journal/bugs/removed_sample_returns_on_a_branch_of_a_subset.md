@@ -6,7 +6,7 @@
 
 **Cause.** A subset holds nothing of an id that it leaves out, so not its removal either.
 
-**Fix.** Where a branch has nothing for an id, a merge or plain import asks the sources of the subsets among its first parents (`engine/writing/forgotten.py`). If a removal there keeps the row out, it is a `Conflict` that names the removal.
+**Fix.** Where a branch has nothing for an id, a merge or plain import asks the sources of the subsets among its first parents (`engine/drafting/forgotten.py`). If a removal there keeps the row out, it is a `Conflict` that names the removal.
 Nothing new is stored, so subsets read as before, and those of earlier releases are covered.
 
 **Why a refusal.** Merging the subset into the older job must keep the sample, since a subset removes nothing. By law 3, the merge the other way cannot then succeed without it. So neither holding the removals nor suppressing the row is sound.

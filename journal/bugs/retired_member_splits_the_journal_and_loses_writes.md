@@ -9,4 +9,4 @@ A dead machine that booted after its entry was removed could come to vote in the
 
 **Fix.** Each zone has one seat: see [the design, with its cost](../one-voter-for-each-zone.md). The manual moves the member before it retires the machine.
 
-**Tests.** `tests/metadata/test_rival_machines.py` has the model and the storms. Its first mutation is the old rule. `tests/cluster/journal/test_replaced_members.py` has real processes.
+**Tests.** `tests/consensus/test_rival_machines.py` has the model and the storms. Its first mutation is the old rule. `tests/cluster/journal/test_replaced_members.py` has real processes.

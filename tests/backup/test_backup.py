@@ -208,7 +208,7 @@ def test_only_one_backup_writes_to_a_folder(store, tmp_path, monkeypatch):
 KILLED = """
 import os, sys, hedgerow
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 left = [int(sys.argv[1])]
 def dying(method):
     async def call(*args):

@@ -5,7 +5,7 @@ import asyncio
 import pyarrow as pa
 import pytest
 
-from hedgerow.engine.writing import suppressed
+from hedgerow.engine.drafting import suppressed
 from hedgerow.service import messages
 
 

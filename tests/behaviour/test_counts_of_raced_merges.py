@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 import hedgerow
-from hedgerow.engine.writing import merges
+from hedgerow.engine.merging import merges
 
 
 def test_a_copy_of_a_value_that_the_other_merge_brings_first_is_no_news(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ from lab import refused, table
 
 import hedgerow
 from hedgerow.engine.data import apart
-from hedgerow.engine.writing.conflicts import Conflicts
+from hedgerow.engine.drafting.conflicts import Conflicts
 from hedgerow.format.payloads import PART_BYTES
 
 

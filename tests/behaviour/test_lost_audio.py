@@ -11,7 +11,7 @@ from test_large_payloads import CLIP, as_format_2, clips, sent, with_text  # noq
 import hedgerow
 from hedgerow import InvalidInput
 from hedgerow.cluster import local
-from hedgerow.engine.writing import bulk
+from hedgerow.engine.merging import bulk
 from hedgerow.format import payloads
 from hedgerow.storage import securing
 

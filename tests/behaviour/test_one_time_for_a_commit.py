@@ -81,7 +81,7 @@ def test_a_revert_is_on_one_side_of_an_attach_for_all_its_keys(store, n, fork, a
 def test_a_removal_in_parts_is_on_one_side_of_an_import(store, n, fork, amid, monkeypatch):
     one, two = fork(n.one), fork(n.two)
     one.import_rows(table("xy"))
-    monkeypatch.setattr("hedgerow.engine.writing.undo.MAX_ROWS", 1)
+    monkeypatch.setattr("hedgerow.engine.undoing.undo.MAX_ROWS", 1)
     amid(lambda: one.remove(["x", "y"]), lambda: two.import_rows(table("xy")))
     assert fate(store, n.one, n.two) == (0, 2)
 

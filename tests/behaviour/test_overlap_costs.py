@@ -13,8 +13,8 @@ import pytest
 from msgspec import msgpack
 
 import hedgerow
-from hedgerow.engine.writing.draft import Draft
-from hedgerow.engine.writing.merges import Merge
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.merging.merges import Merge
 
 
 @pytest.fixture

@@ -7,8 +7,9 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict, InvalidInput
+from hedgerow.engine.branching import subsets
 from hedgerow.engine.cells import lookup
-from hedgerow.engine.writing import bulk, subsets
+from hedgerow.engine.merging import bulk
 
 ROWS = {"id": ["a", "b", "gone"], "payload": [b"A", b"B", b"G"]}
 

@@ -6,7 +6,7 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict
-from hedgerow.engine.writing import reverted
+from hedgerow.engine.notes import reverted
 
 
 @pytest.fixture

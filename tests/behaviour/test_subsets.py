@@ -7,7 +7,7 @@ import pytest
 
 import hedgerow
 from hedgerow import AlreadyExists, InvalidInput, NotFound, NotMerged, OpIdReused
-from hedgerow.engine.writing import subsets
+from hedgerow.engine.branching import subsets
 
 ROWS = 6000
 WHERE = "lang == 'en' and n >= 1000"

@@ -5,7 +5,7 @@ from lab import column, ids
 
 import hedgerow
 from hedgerow import Conflict
-from hedgerow.engine.writing import bulk
+from hedgerow.engine.merging import bulk
 
 ROWS = {"id": ["a", "b", "gone"], "payload": [b"A", b"B", b"G"], "lang": ["cy", "ga", "cy"]}
 

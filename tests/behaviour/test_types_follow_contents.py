@@ -9,7 +9,8 @@ from test_plain_writers import plain  # noqa: F401
 
 import hedgerow
 from hedgerow import InvalidInput
-from hedgerow.engine.writing import bulk, column_types, draft
+from hedgerow.engine.drafting import column_types, draft
+from hedgerow.engine.merging import bulk
 from hedgerow.service import messages
 
 EMPTY_FLOATS = pa.array([], pa.float64())

@@ -12,7 +12,7 @@ import hedgerow
 OUTAGE = """
 import itertools, os, signal, threading
 from hedgerow import Unavailable
-from hedgerow.client.local.embedded import Embedded
+from hedgerow.folder.embedded import Embedded
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
 os.environ.setdefault("COMMAND", str(os.getpid()))

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 import hedgerow
 from hedgerow.cli import main
 from hedgerow.cli.failure import EXIT_CONFLICT
-from hedgerow.engine.writing import naming
+from hedgerow.engine.branching import naming
 
 
 @pytest.fixture

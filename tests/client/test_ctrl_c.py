@@ -8,7 +8,7 @@ import pytest
 PROGRAM = """
 import itertools, os, sys, threading
 import hedgerow
-from hedgerow.client.local import embedded
+from hedgerow.folder import embedded
 
 store = hedgerow.connect(sys.argv[1])
 store.create_branch("main")

@@ -7,10 +7,10 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.local.embedded import Embedded
 from hedgerow.engine.coordination import lease
 from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.landing.queue import Queues
+from hedgerow.folder.embedded import Embedded
 from hedgerow.service import errands, messages
 
 CALLS = {

@@ -19,10 +19,10 @@ from hedgerow import HedgerowError, InvalidInput, OpIdReused, Unauthorized, Unav
 from hedgerow.client import session, transport
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.http.remote import Remote
-from hedgerow.client.local.embedded import Embedded
 from hedgerow.client.reading import streams
 from hedgerow.client.reading.streams import Source
 from hedgerow.errors import Barred, Unreached
+from hedgerow.folder.embedded import Embedded
 from hedgerow.service.messages import BarTries, ImportRows, Operation, Protect
 from hedgerow.service.uploads import ImportKeyed, PutPart
 

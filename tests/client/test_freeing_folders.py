@@ -4,7 +4,7 @@ import gc
 import weakref
 
 import hedgerow
-from hedgerow.client.local import embedded
+from hedgerow.folder import embedded
 
 
 def test_finished_stores_are_freed_and_open_again(tmp_path):

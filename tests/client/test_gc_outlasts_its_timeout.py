@@ -6,7 +6,7 @@ import pytest
 
 import hedgerow
 from hedgerow.client import session
-from hedgerow.client.local.embedded import Embedded
+from hedgerow.folder.embedded import Embedded
 
 
 @pytest.fixture

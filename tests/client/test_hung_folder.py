@@ -14,12 +14,13 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.local import embedded
-from hedgerow.enrich import folder as leases
+from hedgerow.folder import coordinator as leases
+from hedgerow.folder import embedded
 from hedgerow.index import workshop
 from hedgerow.service import messages
-from hedgerow.storage import byte_locks, sqlite_files, stalls
+from hedgerow.storage import byte_locks, stalls
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.folder_refs import sqlite_files
 from hedgerow.util.tasks import Batcher
 
 

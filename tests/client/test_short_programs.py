@@ -7,7 +7,7 @@ PROGRAM = """
 import asyncio, contextlib, sys, threading, time
 time.time = lambda now=time.time: now() + int(sys.argv[2]) * 86400
 import hedgerow
-from hedgerow.client.local import collecting
+from hedgerow.folder import collecting
 from hedgerow.collect.routine import Collector
 
 async def only_at_exit(*given, round=Collector.round):

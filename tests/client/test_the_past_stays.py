@@ -9,10 +9,10 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import hedgerow
-from hedgerow.client.local import embedded
 from hedgerow.engine.landing import swaps
-from hedgerow.storage import sqlite, sqlite_files
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.folder import embedded
+from hedgerow.storage.folder_refs import sqlite, sqlite_files
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 LONG_AGO = datetime(2000, 1, 1, tzinfo=UTC)
 QUESTIONS = {
@@ -79,7 +79,7 @@ def test_so_is_one_while_a_paused_writer_has_the_lock(tmp_path, monkeypatch):
 
 KILLED_IN_ITS_SYNC = """
 import os, sys, hedgerow
-from hedgerow.storage import sqlite_commits
+from hedgerow.storage.folder_refs import sqlite_commits
 from hedgerow.format import records
 main, commit_all = hedgerow.connect(sys.argv[1]).create_branch("main"), sqlite_commits.commit_all
 

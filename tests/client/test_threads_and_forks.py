@@ -55,7 +55,7 @@ def test_prefetches_within_prefetches_end_though_every_thread_is_taken(monkeypat
 def test_a_store_that_cannot_be_closed_before_a_fork_leaves_no_lock_held(tmp_path):
     program = """
 import os, sys, hedgerow
-from hedgerow.storage import sqlite
+from hedgerow.storage.folder_refs import sqlite
 
 stores = [hedgerow.connect(os.path.join(sys.argv[1], name), timeout=20) for name in "ab"]
 for store in stores:

@@ -17,12 +17,12 @@ import psutil
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.journal.consensus.files import Files
+from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings import config, ports, setup
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.metadata.files import Files
-from hedgerow.metadata.key_map import KeyMap
 from hedgerow.storage.refs import scan_prefix
 
 NODE = """
@@ -35,7 +35,7 @@ from hedgerow.cluster.node import supervisor
 WORKER = '''
 import runpy, sys
 from hedgerow.cluster.journal import runner
-from hedgerow.metadata import leadership
+from hedgerow.cluster.journal.consensus import leadership
 runner.should_resign = lambda *_: False
 leadership.AWAY_TICKS = 10**6
 runpy.run_module(sys.argv.pop(1), run_name="__main__")

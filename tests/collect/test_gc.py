@@ -106,7 +106,7 @@ import hedgerow
 from hedgerow.collect import routine
 from hedgerow.collect import ledger
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 changes = itertools.count()
 

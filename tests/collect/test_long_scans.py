@@ -5,8 +5,8 @@ import random
 
 import pytest
 
+from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.collect import keys
-from hedgerow.metadata.key_map import KeyMap
 from hedgerow.storage.refs import Entry
 
 NAMES = {

@@ -8,14 +8,14 @@ import pytest
 from history import History
 from world import EAGER_PARKING, simulate
 
+from hedgerow.cluster.journal.consensus import key_map
+from hedgerow.cluster.journal.consensus.files import Image
+from hedgerow.cluster.journal.consensus.key_map import PIECE_BYTES, KeyMap, size_of
 from hedgerow.collect import keys
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.operations.directory import Listing
-from hedgerow.metadata import key_map
-from hedgerow.metadata.files import Image
-from hedgerow.metadata.key_map import PIECE_BYTES, KeyMap, size_of
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.refs import Entry, bytes_in
-from hedgerow.storage.sqlite import SqliteRefs
 
 COMMIT, CONFLICT = bytes(100), bytes(240_000)
 ROWS = {f"op/{n:05}": (COMMIT if n < 3000 else CONFLICT, 1) for n in range(6000)}

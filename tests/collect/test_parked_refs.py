@@ -7,12 +7,12 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import parking
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import sorted_tables
+from hedgerow.engine.branching import naming
 from hedgerow.engine.operations import directory
-from hedgerow.engine.writing import naming
+from hedgerow.folder.opening import open_folder
 from hedgerow.format import records
 from hedgerow.storage.refs import scan_prefix
 

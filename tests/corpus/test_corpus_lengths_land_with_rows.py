@@ -8,7 +8,7 @@ from corpora import Lab, encode, jsonl, ramp, wav, write
 
 from hedgerow import Conflict, InvalidInput, NotFound, OpIdReused
 from hedgerow.corpus import import_corpus, writes
-from hedgerow.engine.writing import measures
+from hedgerow.engine.drafting import measures
 from hedgerow.service.messages import ImportRows
 
 KEY = "import/duration"

@@ -210,7 +210,7 @@ def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(lab, reverted
 @pytest.mark.parametrize("where", ["main", "job", "job of two writes", "large job", "unmerged job"])
 def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, where):
     if where == "large job":
-        monkeypatch.setattr("hedgerow.engine.writing.bulk.LEAST_SEGMENTS", 1)
+        monkeypatch.setattr("hedgerow.engine.merging.bulk.LEAST_SEGMENTS", 1)
     lab.store.revert(many_clips(lab), "main")
     branch = lab.store.branch("main") if where == "main" else lab.store.create_branch("job", "main")
     commit = branch.remove(["3", "5"])

@@ -7,7 +7,7 @@ import pytest
 from enrich_rig import double, ids, load, missing, once
 
 from hedgerow import EnrichmentReport
-from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.drafting.draft import Draft
 from hedgerow.format import detaches
 from hedgerow.format.detaches import Detached
 

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pytest
 
 from hedgerow import EnrichmentReport
-from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.drafting.draft import Draft
 
 
 @pytest.fixture

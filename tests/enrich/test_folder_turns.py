@@ -8,9 +8,9 @@ import signal
 
 from test_enrich_rules import JOB, World
 
-from hedgerow.enrich import folder
 from hedgerow.enrich.protocol import Sync
-from hedgerow.enrich.turns import take_turn
+from hedgerow.folder import coordinator as folder
+from hedgerow.folder.file_turns import take_turn
 
 PROCESSES = multiprocessing.get_context("spawn")
 

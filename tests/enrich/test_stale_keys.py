@@ -12,9 +12,9 @@ import hedgerow
 from hedgerow import Conflict, EnrichmentReport
 from hedgerow.client.reading import stale as asking
 from hedgerow.engine.cells import derived
+from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.reading import stale as stale_module
 from hedgerow.engine.reading import suspects
-from hedgerow.engine.writing.draft import Draft
 
 
 @pytest.fixture

@@ -14,8 +14,8 @@ import pytest
 import hedgerow
 from faults import files, injections, revisions
 from faults.clusters import LoopbackCluster
-from hedgerow.metadata import frames
-from hedgerow.metadata.files import Files
+from hedgerow.cluster.journal.consensus import frames
+from hedgerow.cluster.journal.consensus.files import Files
 
 MIB = 1 << 20
 HARMS = [files.flip, files.truncate, files.delete]

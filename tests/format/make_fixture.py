@@ -19,10 +19,10 @@ from fixture_sequel import sequel
 from fixture_story import Story, digests, log
 
 import hedgerow
-from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import archive, epochs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.reading import bundler
+from hedgerow.folder.opening import open_folder
 from hedgerow.format import VERSION, segment, tree
 from hedgerow.format.claims import claim_ids
 

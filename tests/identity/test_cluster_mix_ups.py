@@ -17,12 +17,12 @@ import pytest
 
 import hedgerow
 from hedgerow.cluster import local
+from hedgerow.cluster.journal.consensus.files import Files
+from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.replicas.store import open_bucket
 from hedgerow.cluster.settings import ports, setup
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.format import pack, records
-from hedgerow.metadata.files import Files
-from hedgerow.metadata.key_map import KeyMap
 from hedgerow.service.messages import GetEpoch
 from hedgerow.storage.object_logs import LoggedObjects
 

@@ -14,15 +14,15 @@ from stored_packs import riding
 
 import hedgerow
 from hedgerow.client import session
-from hedgerow.client.local import folder as folders
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
+from hedgerow.folder import opening as folders
 from hedgerow.format import records
 from hedgerow.format.marks import Mark
 from hedgerow.index import run, table
 from hedgerow.index.checkpoints import checkpoint
 from hedgerow.index.shard import Shard
-from hedgerow.storage import sqlite
+from hedgerow.storage.folder_refs import sqlite
 
 
 @pytest.fixture(autouse=True)

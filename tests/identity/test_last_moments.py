@@ -23,8 +23,8 @@ from test_folder_mix_ups import (  # noqa: F401
 
 import hedgerow
 from hedgerow.api.limits import short_commit_id
-from hedgerow.client.local import folder as folders
 from hedgerow.engine import identity
+from hedgerow.folder import opening as folders
 from hedgerow.format import VERSION, records
 
 

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import hedgerow
-from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import epochs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.incarnation import Replaced
+from hedgerow.folder.opening import open_folder
 from hedgerow.service.handlers import imports
 
 

@@ -8,7 +8,7 @@ from test_cluster_mix_ups import lab, rows  # noqa: F401
 from test_folder_mix_ups import start, stop
 
 import hedgerow
-from hedgerow.metadata import files
+from hedgerow.cluster.journal.consensus import files
 
 NAMES = (
     *(

@@ -10,8 +10,10 @@ from subset_histories import try_seed
 from witness import Broken, Witness, is_mirrored
 
 import hedgerow
-from hedgerow.engine.writing import revivals, subsets, whole_commits
-from hedgerow.engine.writing.conflicts import Conflicts
+from hedgerow.engine.branching import subsets
+from hedgerow.engine.drafting import revivals
+from hedgerow.engine.drafting.conflicts import Conflicts
+from hedgerow.engine.undoing import whole_commits
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
 ROW, KEY = ("b", None, None), ("b", "p", "k")

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from hedgerow.engine.writing import bulk, draft, preparing
+from hedgerow.engine.drafting import draft, preparing
+from hedgerow.engine.merging import bulk
 from hedgerow.format import tree
 
 IN_BULK = [

@@ -69,8 +69,8 @@ def test_subsets_agree_with_the_model(tmp_path, monkeypatch, number, shape):
     id_count, segment_rows = SHAPES[shape]
     if segment_rows:
         shrink_limits(monkeypatch, segment_rows)
-        monkeypatch.setattr("hedgerow.engine.writing.subsets.PACK_BYTES", 100)
-        monkeypatch.setattr("hedgerow.engine.writing.subsets._SEGMENTS_AT_ONCE", 2)
+        monkeypatch.setattr("hedgerow.engine.branching.subsets.PACK_BYTES", 100)
+        monkeypatch.setattr("hedgerow.engine.branching.subsets._SEGMENTS_AT_ONCE", 2)
     history = WithSubsets(*(hedgerow.connect(tmp_path / name) for name in ("store", "copies")), id_count)
     try:
         history.run(range(number * STEPS, (number + 1) * STEPS))

@@ -471,7 +471,7 @@ def table_of(rows):
 
 def shrink_limits(monkeypatch, rows):
     """Make writes of several segments, and move every mask into the tree soon."""
-    for module in "format.segment", "engine.writing.undo", "engine.writing.moves":
+    for module in "format.segment", "engine.undoing.undo", "engine.drafting.moves":
         monkeypatch.setattr(f"hedgerow.{module}.MAX_ROWS", rows)
     for tail in "SHARED_TAIL", "PRIVATE_TAIL":
         monkeypatch.setattr(f"hedgerow.engine.landing.batch.{tail}", 6)

@@ -11,8 +11,8 @@ from functools import lru_cache
 from itertools import permutations, product
 from multiprocessing import get_context
 
-from hedgerow.engine.cells import stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, UNDOS, Cell, Occasion, rule
+from hedgerow.engine.rules import stored_cells
+from hedgerow.engine.rules.merge_rules import EMPTY, UNDOS, Cell, Occasion, rule
 
 CONTENTS = [letter * 24 for letter in (b"x", b"y", b"z")]
 REFUSED = -1

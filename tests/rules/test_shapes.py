@@ -7,10 +7,10 @@ import pyarrow as pa
 import pytest
 import test_short_cuts
 
-from hedgerow.engine.cells import merge_rules, rulings, shapes, stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Occasion
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
+from hedgerow.engine.rules import merge_rules, rulings, shapes, stored_cells
+from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Occasion
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 
 CELLS = 150
 TYPES = [b"m" * 8 + b"t" * 8] * 5 + [b"m" * 8, b"n" * 8 + b"u" * 8]

@@ -13,9 +13,10 @@ import pytest
 import hedgerow
 from hedgerow import values
 from hedgerow.api.access import Permit
-from hedgerow.engine.cells import merge_rules, reruns
-from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Occasion, are_equal
-from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.cells import reruns
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.rules import merge_rules
+from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Occasion, are_equal
 
 BRANCHES, IDS, KEYS, STEPS = "ABC", "ab", "jk", 70
 ROWS = {payload * 12 + note.encode() * 12: (payload, note) for payload in (b"P", b"Q") for note in "mn"}

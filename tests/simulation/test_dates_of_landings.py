@@ -9,9 +9,9 @@ from world import simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.recall import LANDINGS
+from hedgerow.engine.drafting import draft
 from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.reading.provenance import log_end
-from hedgerow.engine.writing import draft
 from hedgerow.format import records
 from hedgerow.service import messages
 

@@ -11,7 +11,7 @@ from world import EAGER_PARKING, simulate
 
 from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.writing import merged
+from hedgerow.engine.history import merged
 from hedgerow.format import records
 from hedgerow.service import messages
 

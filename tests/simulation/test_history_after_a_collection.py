@@ -7,7 +7,7 @@ from world import simulate
 
 from hedgerow.api.access import OWNER
 from hedgerow.engine.landing.batch import Proposal
-from hedgerow.engine.writing import whole_commits
+from hedgerow.engine.undoing import whole_commits
 from hedgerow.errors import NotFound
 from hedgerow.format import records
 from hedgerow.service import messages, questions

@@ -9,8 +9,8 @@ from world import simulate
 
 from hedgerow.api.outcomes import RefOutcome
 from hedgerow.collect.routine import Collector
+from hedgerow.engine.history import holdings
 from hedgerow.engine.landing import merge_records
-from hedgerow.engine.writing import holdings
 from hedgerow.service import messages
 
 JOBS = [f"job{number}" for number in range(3 * merge_records.MAX_FORKS)]

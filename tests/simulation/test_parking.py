@@ -13,9 +13,9 @@ from world import EAGER_PARKING, simulate
 from hedgerow.api.outcomes import Commit, Failure, RefOutcome
 from hedgerow.collect import epochs, parking
 from hedgerow.collect.routine import Collector
+from hedgerow.engine.branching import naming
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.operations import directory
-from hedgerow.engine.writing import naming
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.service import messages

@@ -18,7 +18,7 @@ from hedgerow.engine.data import sequencer
 from hedgerow.engine.landing import swaps
 from hedgerow.engine.landing.notices import RESERVED, Notice
 from hedgerow.engine.landing.queue import Queues
-from hedgerow.engine.writing import undo
+from hedgerow.engine.undoing import undo
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
 from hedgerow.service import errands, messages, wire

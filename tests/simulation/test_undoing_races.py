@@ -16,8 +16,8 @@ from test_random_histories import SEEDS, Story, assert_no_surprises
 from turns import Turn, in_any_order
 from world import simulate
 
+from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.landing import batch
-from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput
 from hedgerow.service import messages
 

@@ -23,9 +23,9 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data import log_pages
 from hedgerow.engine.data import segment_log as log
 from hedgerow.engine.graph import packs
+from hedgerow.engine.history import merged
 from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
-from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
 from hedgerow.index import workshop
 from hedgerow.index.feed import Feed

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from hedgerow.storage import mounts
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 SCHEMA = """
     PRAGMA journal_mode = WAL;

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from blake3 import blake3
 
-from hedgerow.engine.writing import parts
+from hedgerow.engine.payloads import parts
 from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.storage.coding import fragments

@@ -11,7 +11,7 @@ import tempfile
 import pytest
 
 import hedgerow
-from hedgerow.storage.ballast import MOST_BYTES
+from hedgerow.folder.ballast import MOST_BYTES
 
 FILL = """
 import sys, hedgerow

@@ -21,12 +21,13 @@ from pathlib import Path
 import pytest
 
 import hedgerow
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 HOST = """
 import asyncio, errno, os, signal, sys, threading
 import hedgerow
-from hedgerow.storage import mounts, sqlite, sqlite_commits, turns
+from hedgerow.storage import mounts
+from hedgerow.storage.folder_refs import sqlite, sqlite_commits, turns
 folder, name, boot, kind = sys.argv[1:]
 turns._boot = lambda: name + boot
 if kind == "pretended":
@@ -492,13 +493,17 @@ def test_a_host_that_has_cached_the_refs_misses_no_write_of_another(mounted, hol
 
 
 def test_nor_does_one_whose_file_times_show_no_change(mounted):
-    ash = hold_old_pages(mounted, mapped, "setattr(hedgerow.storage.sqlite_copy, '_stamp', lambda path: ())")
+    ash = hold_old_pages(
+        mounted, mapped, "setattr(hedgerow.storage.folder_refs.sqlite_copy, '_stamp', lambda path: ())"
+    )
     assert ash("ids()") == "['a', 'b']"
 
 
 def test_a_reader_with_no_room_for_a_copy_does_not_answer_from_old_pages(mounted):
     ash = hold_old_pages(mounted, mapped)
-    ash("setattr(hedgerow.storage.sqlite_copy.tempfile, 'TemporaryDirectory', lambda prefix: os.stat(''))")
+    ash(
+        "setattr(hedgerow.storage.folder_refs.sqlite_copy.tempfile, 'TemporaryDirectory', lambda prefix: os.stat(''))"
+    )
     assert "has old pages" in ash("store(0).snapshot('main')")
 
 

@@ -5,8 +5,8 @@ import random
 
 import pytest
 
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.refs import Entry, satisfies
-from hedgerow.storage.sqlite import SqliteRefs
 
 KEYS = ["a", "b", "1", "01", "it's", "é\0;--", "'); DROP TABLE refs; --"]
 VALUES = [b"", b"1", b"\0", b"'", bytes(range(256))]

@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import sqlite_copy
+from hedgerow.storage.folder_refs import sqlite_copy
 
 ROWS = 12
 

@@ -12,14 +12,14 @@ import pytest
 
 import hedgerow
 from hedgerow.errors import Unavailable
-from hedgerow.storage import sqlite_commits, sqlite_files
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs import sqlite_commits, sqlite_files
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 OTHER = """
 import asyncio, os, sys
 from pathlib import Path
-from hedgerow.storage import sqlite_commits, sqlite_files
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs import sqlite_commits, sqlite_files
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 refs = SqliteRefs(Path(sys.argv[1]))
 def put(changes):
     asyncio.run(refs.commit({}, changes))

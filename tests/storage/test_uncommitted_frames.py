@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 
 @contextmanager

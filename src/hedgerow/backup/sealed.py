@@ -4,9 +4,9 @@ from collections.abc import Mapping, Sequence
 
 from hedgerow.errors import Unauthorized
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import Guard
-from hedgerow.storage.sqlite import SqliteRefs
 
 
 class SealedRefs(SqliteRefs):

@@ -30,7 +30,7 @@ from hedgerow.util import giving_up
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
-    from hedgerow.client.local.embedded import Embedded
+    from hedgerow.folder.embedded import Embedded
 
 T = TypeVar("T")
 R = TypeVar("R", bound=Request[Any])
@@ -180,7 +180,7 @@ class Session:
             from hedgerow.client.http.remote import Remote
 
             return Remote(self.target.removeprefix(SCHEME), token, ca_file)
-        from hedgerow.client.local.embedded import Embedded
+        from hedgerow.folder.embedded import Embedded
 
         return Embedded(self.target)
 

@@ -17,9 +17,9 @@ from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
+from hedgerow.engine.history import merged
 from hedgerow.engine.landing import merge_records
 from hedgerow.engine.operations import directory
-from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import encode, name_of, ref_in

@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from hedgerow.client.local.folder import open_folder
+from hedgerow.folder.opening import open_folder
 from hedgerow.service.handlers import tokens as handlers
 from hedgerow.service.tokens import CreateToken, RevokeToken, digest_of
 

@@ -34,7 +34,7 @@ def after(owner, step):
 
 if sys.orig_argv[-1] == "journal":
     from hedgerow.cluster.node.folder import Folder
-    from hedgerow.metadata.files import Files
+    from hedgerow.cluster.journal.consensus.files import Files
 
     for step in "load", "begin_checkpoint", "finish_checkpoint", "replace_all", "write":
         after(Files, step)

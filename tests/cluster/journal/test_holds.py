@@ -6,7 +6,7 @@ import time
 from refs_rig import with_rig
 
 from hedgerow.cluster.journal import holds
-from hedgerow.metadata.key_map import PAGE_ROWS
+from hedgerow.cluster.journal.consensus.key_map import PAGE_ROWS
 
 
 def test_work_is_a_hold_and_a_pause_is_none(caplog):

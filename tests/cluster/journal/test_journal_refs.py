@@ -11,8 +11,8 @@ from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.settings import ports
 from hedgerow.errors import Unavailable
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.refs import BULK_KEYS, Entry, scan_prefix
-from hedgerow.storage.sqlite import SqliteRefs
 
 
 @with_rig("a")

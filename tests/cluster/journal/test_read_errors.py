@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from hedgerow.cluster.journal import rereading
+from hedgerow.cluster.journal.consensus import files
 from hedgerow.errors import Unavailable
-from hedgerow.metadata import files
 from hedgerow.storage.refs import Entry
 
 

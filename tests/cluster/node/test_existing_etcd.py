@@ -70,7 +70,8 @@ async def test_the_refs_of_the_old_release_move_out_of_it_once(rig, is_interrupt
     use(rig, endpoints=[url])
     if is_interrupted:
         rig.start(
-            "abc", "import os; from hedgerow.metadata import files; files.found = lambda *_: os._exit(1)"
+            "abc",
+            "import os; from hedgerow.cluster.journal.consensus import files; files.found = lambda *_: os._exit(1)",
         )
         await eventually(lambda: asyncio.sleep(0, any(each.poll() for each in rig.processes.values())))
         rig.kill("abc")

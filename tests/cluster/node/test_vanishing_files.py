@@ -11,10 +11,10 @@ from pathlib import Path
 import pytest
 
 from hedgerow.cluster.journal import disk as disk_module
+from hedgerow.cluster.journal.consensus.files import Files, found
+from hedgerow.cluster.journal.consensus.member import Member
+from hedgerow.cluster.journal.consensus.messages import Poll, Snapshot, Write
 from hedgerow.cluster.journal.disk import Disk
-from hedgerow.metadata.files import Files, found
-from hedgerow.metadata.member import Member
-from hedgerow.metadata.messages import Poll, Snapshot, Write
 from hedgerow.storage.refs import Entry
 
 LOSSES = {

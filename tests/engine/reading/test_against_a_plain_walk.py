@@ -10,7 +10,7 @@ import pytest
 import hedgerow
 from hedgerow import Conflict, NotFound
 from hedgerow.engine.landing import batch
-from hedgerow.engine.writing import bulk
+from hedgerow.engine.merging import bulk
 from hedgerow.format import tree
 from hedgerow.service import messages
 

@@ -9,17 +9,17 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.local.folder import open_folder
 from hedgerow.engine.coordination import lease
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.reading import bundler, reads
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.engine.reading.views import View
+from hedgerow.folder.opening import open_folder
 from hedgerow.format import records
 from hedgerow.format.bundle import BundleList, parts_of
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
 ROWS = 60_000
 IDS = pa.array([f"{i:06}" for i in range(ROWS)])

@@ -7,12 +7,12 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import epochs, logparts
 from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.segment_log import BLOCK, Log
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
+from hedgerow.folder.opening import open_folder
 from hedgerow.format import segment
 from hedgerow.format.claims import claim_ids
 

@@ -14,11 +14,11 @@ import pytest
 
 import hedgerow
 from hedgerow import InvalidInput
-from hedgerow.client.local import folder_board
 from hedgerow.client.reading import filters
 from hedgerow.client.session import Session
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.filters import parse
+from hedgerow.folder import board as folder_board
 from hedgerow.service import questions
 
 ROWS = 21_000

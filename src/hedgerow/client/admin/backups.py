@@ -16,16 +16,16 @@ from hedgerow.backup import passes, promoting, restoring, saving
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
-from hedgerow.client.local.embedded import run
-from hedgerow.client.local.folder import BACKUP_LOCK
 from hedgerow.client.session import Session
 from hedgerow.engine import identity
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound, WrongStore
+from hedgerow.folder.embedded import run
+from hedgerow.folder.opening import BACKUP_LOCK
+from hedgerow.folder.privacy import keep_private
 from hedgerow.index import histories
 from hedgerow.service import messages
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.privacy import keep_private
-from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.syncing import make_folder
 from hedgerow.util.threads import Pool
 

@@ -1,5 +1,6 @@
-"""The journal in a cluster. `hedgerow.metadata` has its rules and its files.
+"""The journal, which keeps a cluster's refs.
 
+consensus   its rules and its files
 runner      the process of one member: its ticks and messages, with `departures`, `disk`,
             `machines`, `transfers` and `witness_file`
 service     what a member answers to callers

@@ -15,6 +15,7 @@ from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
+from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
@@ -30,7 +31,6 @@ from hedgerow.cluster.journal.protocol import (
 )
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.metadata.election import Order
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.refs import Entry, Guard, Life
 from hedgerow.util.tasks import abandon, spawn

@@ -11,12 +11,12 @@ from typing import TypeAlias
 
 from msgspec import msgpack
 
-from hedgerow.metadata.chain import Batch, Position
-from hedgerow.metadata.files import Files, Image
-from hedgerow.metadata.key_map import View
-from hedgerow.metadata.member import Member, store_id
-from hedgerow.metadata.messages import Letter, Standing, Synced, Write
-from hedgerow.metadata.replica import TICK_SECONDS
+from hedgerow.cluster.journal.consensus.chain import Batch, Position
+from hedgerow.cluster.journal.consensus.files import Files, Image
+from hedgerow.cluster.journal.consensus.key_map import View
+from hedgerow.cluster.journal.consensus.member import Member, store_id
+from hedgerow.cluster.journal.consensus.messages import Letter, Standing, Synced, Write
+from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS
 from hedgerow.util.tasks import spawn
 
 LEAST_BATCH_BYTES = 16 << 20

@@ -4,8 +4,8 @@ import asyncio
 import logging
 from time import monotonic, process_time
 
+from hedgerow.cluster.journal.consensus.replica import ELECTION_TIMEOUT_TICKS, TICK_SECONDS
 from hedgerow.cluster.journal.starvation import Starvation
-from hedgerow.metadata.replica import ELECTION_TIMEOUT_TICKS, TICK_SECONDS
 
 MOST_SECONDS = ELECTION_TIMEOUT_TICKS * TICK_SECONDS / 3
 """A longer hold is a fault in hedgerow, and is logged."""

@@ -1,6 +1,6 @@
 """Which machine a member talks to in each other zone. It may not be the one in its cluster file, which may be old.
 
-Safety rests on the seats of `metadata.replica`. This keeps two machines of one zone from taking its seat in turns.
+Safety rests on the seats of `consensus.replica`. This keeps two machines of one zone from taking its seat in turns.
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence

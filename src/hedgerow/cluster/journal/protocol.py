@@ -7,8 +7,8 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
+from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.settings.config import Node
-from hedgerow.metadata.election import Order
 from hedgerow.storage.refs import Entry, Guard, Life
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]

@@ -3,9 +3,9 @@
 import asyncio
 from pathlib import Path
 
+from hedgerow.cluster.journal.consensus.files import Files
+from hedgerow.cluster.journal.consensus.member import Saved
 from hedgerow.errors import Unavailable
-from hedgerow.metadata.files import Files
-from hedgerow.metadata.member import Saved
 
 RETRY_SECONDS = 2.0
 

@@ -11,6 +11,11 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import rereading
+from hedgerow.cluster.journal.consensus.election import Order
+from hedgerow.cluster.journal.consensus.leadership import Leadership
+from hedgerow.cluster.journal.consensus.member import Member
+from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Letter, Message, Snapshot
+from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.cluster.journal.departures import has_ended
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.holds import Holds
@@ -30,11 +35,6 @@ from hedgerow.cluster.journal.witness_file import WitnessFile
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.metadata.election import Order
-from hedgerow.metadata.leadership import Leadership
-from hedgerow.metadata.member import Member
-from hedgerow.metadata.messages import AWAY, Append, Letter, Message, Snapshot
-from hedgerow.metadata.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.storage.refs import Life
 from hedgerow.util.tasks import spawn
 

@@ -10,14 +10,14 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
 from hedgerow.cluster.journal import protocol
+from hedgerow.cluster.journal.consensus.election import Order
+from hedgerow.cluster.journal.consensus.key_map import PAGE_ROWS, KeyMap, View
+from hedgerow.cluster.journal.consensus.member import FAILED
 from hedgerow.cluster.journal.protocol import COMMIT, GET, HOLD_SECONDS, LEADS, NOT_LEADING, SCAN, Status
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.metadata.election import Order
-from hedgerow.metadata.key_map import PAGE_ROWS, KeyMap, View
-from hedgerow.metadata.member import FAILED
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.storage.refs import REIGN
 from hedgerow.util.tasks import spawn

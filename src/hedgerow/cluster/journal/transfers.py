@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.journal.consensus.key_map import KeyMap, Rows, View
+from hedgerow.cluster.journal.consensus.messages import Message, Snapshot
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.metadata.key_map import KeyMap, Rows, View
-from hedgerow.metadata.messages import Message, Snapshot
 from hedgerow.util.tasks import abandon, spawn
 
 _NAME_BYTES = 8

@@ -4,8 +4,8 @@ import os
 
 from msgspec import msgpack
 
-from hedgerow.metadata.frames import frame, unframe
-from hedgerow.metadata.witness import Witness
+from hedgerow.cluster.journal.consensus.frames import frame, unframe
+from hedgerow.cluster.journal.consensus.witness import Witness
 from hedgerow.util.memory_files import memory_file
 
 _VARIABLE = "HEDGEROW_WITNESS"

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import folder_of
+from hedgerow.cluster.journal.consensus import files
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.protocol import Status, Supervisors
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import InvalidInput
-from hedgerow.metadata import files
 
 _POLL_SECONDS = 0.5
 _NODES_A_SECOND = 10

@@ -10,12 +10,12 @@ import logging
 from time import monotonic
 
 from hedgerow.cluster.journal import folder_of
+from hedgerow.cluster.journal.consensus import files
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import Migration
 from hedgerow.cluster.node.protocol import FoundingState, Status, Supervisors, Waiting, Waiver
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.errors import Unavailable
-from hedgerow.metadata import files
 
 _POLL_S = 0.1
 _WAIVER_S = 3.0

@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions, value_revisions
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.stored_cells import REMOVED_BYTES, split
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import writers
+from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.stored_cells import REMOVED_BYTES, split
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_hash
 from hedgerow.format.segment import Segment

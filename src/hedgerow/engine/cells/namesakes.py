@@ -16,13 +16,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells import rulings
 from hedgerow.engine.cells.earlier_values import Cells, Side
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.rules import rulings
+from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import Segment
 

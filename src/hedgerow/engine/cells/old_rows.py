@@ -12,14 +12,14 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, Removal
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
-from hedgerow.engine.cells.stored_cells import REMOVED_BYTES
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import writers
+from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Removal
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.stored_cells import REMOVED_BYTES
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.states import SEEN

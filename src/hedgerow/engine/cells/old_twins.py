@@ -12,13 +12,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.cells import rulings, value_revisions
+from hedgerow.engine.cells import value_revisions
 from hedgerow.engine.cells.earlier_values import Cells, Side
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, are_equal
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
-from hedgerow.engine.cells.stored_cells import split
 from hedgerow.engine.cells.value_revisions import NAMES, PAST
+from hedgerow.engine.rules import rulings
+from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, are_equal
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.stored_cells import split
 from hedgerow.format.claims import I64
 
 _History: TypeAlias = list[bytes]

@@ -13,15 +13,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup, places, stored_cells
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.rules import places, stored_cells
+from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import CELL

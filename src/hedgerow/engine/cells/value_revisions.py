@@ -18,13 +18,13 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import merge_rules, stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.rules import merge_rules, stored_cells
+from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 from hedgerow.format.claims import I64, POSITION_BITS, Mask
 from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL, Segment

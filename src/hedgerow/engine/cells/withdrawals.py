@@ -12,16 +12,17 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import dating, lookup, rulings, stored_cells, timings
+from hedgerow.engine.cells import dating, lookup
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Removal
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import writers
+from hedgerow.engine.rules import rulings, stored_cells, timings
+from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Removal
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct
 from hedgerow.format.segment import AGAIN_PRODUCER
 from hedgerow.format.states import LIVE, SEEN

@@ -5,13 +5,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells import dating, lookup, row_revisions, rulings, stored_cells, value_revisions
+from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer
-from hedgerow.engine.cells.rulings import Step
-from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.rules import rulings, stored_cells
+from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer
+from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules.shapes import Input
 from hedgerow.format.claims import I64, Claims, Mask, claim_ids
 from hedgerow.util.tasks import offload
 

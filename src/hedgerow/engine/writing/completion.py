@@ -19,9 +19,9 @@ from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Types
-from hedgerow.engine.writing import extensions, forgotten
-from hedgerow.engine.writing.descent import writers_of
-from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.drafting import extensions, forgotten
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.history.descent import writers_of
 from hedgerow.format import payloads, segment
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped, run_starts
 from hedgerow.format.pack import Pointer

@@ -10,11 +10,11 @@ from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column, keys_by_producer
 from hedgerow.engine.cells import derived, lookup, row_revisions, value_revisions
 from hedgerow.engine.data import layouts
+from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.notes import detach_notes
 from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.intake import Intake
-from hedgerow.engine.writing import detach_notes
-from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.derivations import Derivation
 

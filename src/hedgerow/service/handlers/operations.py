@@ -6,12 +6,15 @@ from msgspec.structs import replace
 from hedgerow.api import limits
 from hedgerow.api.access import Caller, Permit
 from hedgerow.api.outcomes import Commit, Failure, Outcome
+from hedgerow.engine.branching import naming
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
+from hedgerow.engine.merging import merges
 from hedgerow.engine.operations import barring, directory, pooling
 from hedgerow.engine.operations.intake import Intake, take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Stale, outcomes, perform
-from hedgerow.engine.writing import merges, naming, undo, writes
+from hedgerow.engine.undoing import undo
+from hedgerow.engine.writing import writes
 from hedgerow.errors import InvalidInput, NotFound, OpIdReused, Unauthorized, Unavailable
 from hedgerow.filters import steps
 from hedgerow.service import messages

@@ -11,6 +11,7 @@ from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column
 from hedgerow.api.outcomes import Commit, RefInfo, RefKind
+from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
@@ -18,7 +19,6 @@ from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.operation import resolve
 from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
-from hedgerow.engine.writing import naming
 from hedgerow.errors import InvalidInput
 from hedgerow.service import messages
 from hedgerow.service.registry import handler

@@ -1,0 +1,175 @@
+"""One member's attempt to lead: it polls, waits for its turn, and asks for votes."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from hedgerow.cluster.journal.consensus.chain import BLANK, Position
+from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats
+
+_REPORT_TICKS = 5
+_TURN_TICKS = 2
+"""What a candidate leaves to each better one, which may have stood a tick later."""
+
+
+class Order(NamedTuple):
+    """What an operator allows a cold start."""
+
+    absent: frozenset[str] = frozenset()
+    """Members that are off, and that it need not wait for."""
+    salvage: bool = False
+    """Whether to go on though the sound journals are a minority, which may lose acknowledged batches."""
+
+
+def are_foreign(store: str, other: str) -> bool:
+    return bool(store and other and store != other)
+
+
+def _rank(report: Report) -> tuple[int, Position, int]:
+    """Equals draw lots, which are the same to all who hear them, and new in each term."""
+    return -report.handicap, report.tail, hash((report.life, report.promise))
+
+
+class Election:
+    def __init__(self, me: str, members: Sequence[str], order: Order, newcomer: str | None = None) -> None:
+        self.order = order
+        self.newcomer = newcomer
+        """For a sitting leader, the member for whose sake it wants a new term."""
+        self.leaving: Seats = {}
+        """Or the seats that it wants to vacate, or to mark as away."""
+        self.reports: dict[str, Report] = {}
+        """Once the votes are asked, they no longer change."""
+        self.term = 0
+        """Set when the votes are asked."""
+        self.voted: set[str] = set()
+        self.refused: set[str] = set()
+        self.ticks = 0
+        self._ready_ticks = 0
+        self._me = me
+        self._members = members
+        self._majority = len(members) // 2 + 1
+        self._heard_at: dict[str, int] = {}
+
+    def tick(self) -> None:
+        self.ticks += 1
+        if not self.term:
+            self._ready_ticks += self.could_win()
+            oldest = self.ticks - _REPORT_TICKS
+            self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
+
+    def hear(self, sender: str, report: Report) -> None:
+        if not self.term:
+            self.reports[sender], self._heard_at[sender] = report, self.ticks
+
+    def highest_promise(self) -> int:
+        return max(report.promise for report in self.reports.values())
+
+    def seats(self) -> Seats:
+        """Those of the new term. Every life that has reported gets its zone's, and one that is leaving goes a step."""
+        seats, voters = self._latest_seats(), self._voters()
+        for name, seat in self.leaving.items():
+            if seats[name] == seat and name not in self.reports:
+                seats[name] = Seat(seat.term, AWAY) if seat.life == VACANT else Seat(self.term, VACANT)
+        return seats | {
+            name: Seat(self.term, report.life)
+            for name, report in self.reports.items()
+            if report.life != seats[name].life and name not in voters
+        }
+
+    def could_win(self) -> bool:
+        if self._me not in self.reports or (self.newcomer and self.newcomer not in self.reports):
+            return False
+        return self._quorum()(self._me, self._backers(self._me))
+
+    def is_its_turn(self, lost_leader: str | None) -> bool:
+        """The best of those that could win goes first: at once if all are free, or else after a tick."""
+        mine, is_quorum = self.reports[self._me], self._quorum()
+        better = sum(
+            report.is_free
+            and not are_foreign(report.store, mine.store)
+            and is_quorum(name, self._backers(name))
+            for name, report in self.reports.items()
+            if _rank(report) > _rank(mine)
+        )
+        if not better and self.are_all_free(but=lost_leader):
+            return True
+        return self._ready_ticks > mine.handicap + _TURN_TICKS * better
+
+    def are_all_free(self, but: str | None = None) -> bool:
+        free = {name for name, report in self.reports.items() if report.is_free}
+        return (free | {but}).issuperset(self._needed())
+
+    def is_outdone(self) -> bool:
+        """Whether another member has a better journal of this store."""
+        mine = self.reports[self._me]
+        return any(r.tail > mine.tail and not are_foreign(r.store, mine.store) for r in self.reports.values())
+
+    def has_won(self) -> bool:
+        return self._quorum()(self._me, self.voted)
+
+    def has_lost(self) -> bool:
+        return not self._quorum()(self._me, self.reports.keys() - self.refused | self.voted)
+
+    def waiting_for(self) -> str:
+        if missing := [name for name in self._needed() if name not in self.reports]:
+            return f"the journal's member in {', '.join(missing)}, since there is no quorum"
+        if self._me in self.reports and not self._has_sound_majority():
+            lacking = sorted(set(self._members) - self._sound())
+            return f"an intact journal of this store in {', '.join(lacking)}"
+        return "a leader to be elected"
+
+    def _backers(self, candidate: str) -> set[str]:
+        its = self.reports[candidate]
+        return {
+            name
+            for name, report in self.reports.items()
+            if report.is_free and (report.tail <= its.tail or are_foreign(report.store, its.store))
+        }
+
+    def _quorum(self) -> Callable[[str, set[str]], bool]:
+        """Whether a candidate wins with these votes: a majority of voters, or else everyone who is not away."""
+        voters, needed, may_start_cold = self._voters(), self._needed(), self._has_sound_majority()
+
+        def is_quorum(candidate: str, names: set[str]) -> bool:
+            if candidate in voters and len(voters & names) >= self._majority:
+                return True
+            return names.issuperset(needed) and may_start_cold
+
+        return is_quorum
+
+    def _voters(self) -> set[str]:
+        seats = self._latest_seats()
+        return {name for name, r in self.reports.items() if r.is_voter and r.seats[name] == seats[name]}
+
+    def _latest_seats(self) -> Seats:
+        store = self.reports[self._me].store
+        known = [report.seats for report in self.reports.values() if not are_foreign(report.store, store)]
+        return {name: max(seats.get(name, NO_SEAT) for seats in known) for name in self._members}
+
+    def _needed(self) -> list[str]:
+        skipped = self.order.absent | self._away()
+        if len(skipped) >= self._majority:
+            skipped = self.order.absent
+        return [name for name in self._members if name not in skipped]
+
+    def _away(self) -> set[str]:
+        """Those that every sound member but themselves says are away. Had one been seated since, some would know."""
+        sound = self._sound() if self._me in self.reports else set()
+        if len(sound) < self._majority:
+            return set()
+        said = {
+            name: {zone for zone, seat in self.reports[name].seats.items() if seat.life == AWAY}
+            for name in sound
+        }
+        away: set[str] = set().union(*said.values())
+        while doubted := {zone for name in sound - away for zone in away - said[name]}:
+            away -= doubted
+        return away
+
+    def _has_sound_majority(self) -> bool:
+        if self.order.salvage:
+            return self.reports[self._me].tail != BLANK
+        return len(self._sound()) >= self._majority
+
+    def _sound(self) -> set[str]:
+        store = self.reports[self._me].store
+        return {name for name, r in self.reports.items() if r.is_sound and not are_foreign(r.store, store)}

@@ -1,0 +1,307 @@
+"""A member's folder. Every call here blocks.
+
+    checkpoint-N   the map at a committed position. It appears by a rename, once it and `batches-N` are synced.
+    batches-N      one `_Record` for each sync. The first repeats the standing, and any batches after that position.
+    set-aside/     files that were damaged, or of another store
+
+A member starts from its newest checkpoint, and the batches of that generation and of all later ones. Nothing is ever
+overwritten: a batch whose parent is not the last one cuts off the fork.
+"""
+
+import os
+import re
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position
+from hedgerow.cluster.journal.consensus.election import are_foreign
+from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
+from hedgerow.cluster.journal.consensus.key_map import Rows, pieces
+from hedgerow.cluster.journal.consensus.member import Saved, store_id
+from hedgerow.cluster.journal.consensus.messages import Standing, Write
+from hedgerow.storage import own_files
+from hedgerow.storage.refs import Entry
+from hedgerow.storage.syncing import sync_folder
+
+_CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
+_FILES = re.compile(rf"({_CHECKPOINT}|{_BATCHES})[0-9]{{8}}(\.new)?")
+_PAGE_ROWS = 1000
+_REPLACE_ATTEMPTS = 5
+_SYNCED = os.O_WRONLY | os.O_DSYNC
+"""A separate sync would have the thread wait once more for the interpreter's lock."""
+
+
+class _Head(msgspec.Struct, frozen=True, array_like=True):
+    """The first frame of a checkpoint. Pages of rows follow."""
+
+    store: str
+    position: Position
+    count: int
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    standing: Standing
+    committed: Position
+    batches: list[Batch]
+
+
+_encode = msgspec.msgpack.encode
+_decode_record = msgspec.msgpack.Decoder(_Record).decode
+_decode_page = msgspec.msgpack.Decoder(Rows).decode
+
+
+def pages(rows: Rows) -> Iterator[Rows]:
+    items = iter(rows.items())
+    while page := dict(islice(items, _PAGE_ROWS)):
+        yield page
+
+
+class Image(NamedTuple):
+    """The map at one position."""
+
+    store: str
+    rows: int
+    pages: Iterable[bytes]
+
+    @classmethod
+    def of(cls, rows: Rows) -> "Image":
+        """In pieces, each of which is quick to encode and to decode."""
+        return cls(store_id(rows), len(rows), (_encode(it) for page in pages(rows) for it in pieces(page)))
+
+
+def exists(folder: Path) -> bool:
+    """Whether a journal has been founded or copied here, even if it is damaged now."""
+    return bool(_generations(folder, _CHECKPOINT) or _generations(folder, _BATCHES))
+
+
+def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int = 0) -> None:
+    """Make a journal that starts with these keys, and goes on after `revision`, unless there is one. It is atomic."""
+    if exists(folder):
+        return
+    rows: Rows = {key: (value, written) for key, (value, written) in sorted(entries)}
+    digest = blake3()
+    for page in pages(rows):
+        digest.update(_encode(page))
+    position = Position(0, max([revision, *(written for _, written in rows.values())]), digest.digest(16))
+    draft = folder.with_name(folder.name + ".new")
+    for leftover in (draft, folder):
+        own_files.remove(leftover, _FILES)
+    files = Files(draft)
+    files.replace_all(Standing(0, True, store_id(rows)), position, rows, [])
+    files.close()
+    for stray in folder.iterdir() if folder.exists() else ():  # Only an empty folder can be replaced.
+        stray.rename(draft / stray.name)
+    draft.rename(folder)
+    sync_folder(folder.parent)
+
+
+class Files:
+    """Use it from one thread, except for `finish_checkpoint`."""
+
+    def __init__(self, folder: Path) -> None:
+        self.damage: str | None = None
+        """What `load` found wrong. If anything, `replace_all` must come before any `write`."""
+        self.checkpoint_bytes = self.batch_bytes = 0
+        self._folder = folder
+        self._standing = Standing()
+        self._generation = 0
+        self._descriptor = -1
+        self._offset = 0
+        self._finishing = threading.Lock()
+
+    def load(self) -> Saved:
+        """All that can be read. Of damaged files that is a true beginning of the journal, which is not sound.
+
+        The last record is written again. After a failed write, Linux serves from its cache what the disk never got,
+        and a sync then writes nothing. If that fails, this raises, and the files stay as they were.
+        """
+        rows: Rows = {}
+        chain = Chain(BLANK)
+        checkpoints = _generations(self._folder, _CHECKPOINT)
+        self._generation = self._newest_generation()
+        try:
+            if not checkpoints:
+                raise _Damage("there is no checkpoint")
+            position, rows = self._load_checkpoint(checkpoints[-1])
+            chain = Chain(position)
+            for generation in range(checkpoints[-1], self._generation + 1):
+                last = self._load_batches(generation, chain)
+        except (_Damage, OSError, ValueError) as error:
+            self.damage = str(error)
+            self._standing = replace(self._standing, is_sound=False)
+        else:
+            self._descriptor = os.open(self._path(_BATCHES, self._generation), _SYNCED)
+            os.ftruncate(self._descriptor, self._offset)
+            self._offset -= len(last) + HEAD_BYTES
+            self._write_frame(last)
+            os.fsync(self._descriptor)
+            sync_folder(self._folder)
+        return Saved(self._standing, rows, chain)
+
+    def write(self, writes: Sequence[Write]) -> None:
+        """Make these durable, with one sync unless one has a snapshot."""
+        batches: list[Batch] = []
+        for at, write in enumerate(writes):
+            if snapshot := write.snapshot:
+                standing = writes[at - 1].standing if at else self._standing
+                is_sound = standing.is_sound and not are_foreign(standing.store, write.standing.store)
+                self.replace_all(
+                    replace(write.standing, is_sound=is_sound), snapshot.position, snapshot.state, []
+                )
+                batches.clear()
+            batches += write.batches
+        self._append(_Record(writes[-1].standing, writes[-1].committed, batches))
+
+    def replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+        """Put this journal in place of the one on disk, which stays whole until then.
+
+        It begins again if a file or the folder is deleted under it.
+        """
+        for _ in range(_REPLACE_ATTEMPTS - 1):
+            with suppress(FileNotFoundError):
+                return self._replace_all(standing, position, rows, batches)
+        return self._replace_all(standing, position, rows, batches)
+
+    def _replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_folder(self._folder.parent)
+        self._generation = self._newest_generation()
+        keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
+        generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
+        self.finish_checkpoint(generation, position, Image.of(rows), keep)
+        self._append(_Record(standing, position, []))
+        self.damage = None
+
+    def begin_checkpoint(self, standing: Standing, position: Position, batches: list[Batch]) -> int:
+        """Start a generation, whose checkpoint will be at `position`. `batches` are all that follow that.
+
+        Writes can go on after a `FileNotFoundError` from this or from `finish_checkpoint`.
+        """
+        generation = self._generation + 1
+        first = frame(_encode(_Record(standing, position, batches)), 0)
+        path = self._path(_BATCHES, generation)
+        _publish(path, [first])
+        descriptor = os.open(path, _SYNCED)
+        self.close()
+        self._descriptor = descriptor
+        self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
+        return generation
+
+    def finish_checkpoint(
+        self, generation: int, position: Position, image: Image, keep: bool = False
+    ) -> None:
+        """Write a generation's checkpoint, and remove or `keep` the older files. Writes may go on meanwhile."""
+
+        def frames() -> Iterator[bytes]:
+            yield (framed := frame(_encode(_Head(image.store, position, image.rows)), 0))
+            offset = len(framed)
+            for page in image.pages:
+                yield (framed := frame(page, offset))
+                offset += len(framed)
+
+        aside = self._folder / _ASIDE / str(generation)
+        with self._finishing:
+            self.checkpoint_bytes = _publish(self._path(_CHECKPOINT, generation), frames())
+            for path in own_files.files(self._folder, _FILES):
+                if int(path.stem.rpartition("-")[2]) >= generation:
+                    continue
+                if keep:
+                    aside.mkdir(parents=True, exist_ok=True)
+                    path.rename(aside / path.name)
+                else:
+                    path.unlink()
+
+    def are_in_place(self) -> bool:
+        """Whether the files are still where the next start will look, as against deleted or swapped."""
+        try:
+            current = os.stat(self._path(_BATCHES, self._generation))
+            checkpoints, batches = (
+                _generations(self._folder, _CHECKPOINT),
+                _generations(self._folder, _BATCHES),
+            )
+        except OSError:
+            return False
+        is_ours = os.path.samestat(current, os.fstat(self._descriptor)) and current.st_size == self._offset
+        return is_ours and bool(checkpoints) and set(range(checkpoints[-1], self._generation)) <= set(batches)
+
+    def close(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+            self._descriptor = -1
+
+    def _append(self, record: _Record) -> None:
+        self.batch_bytes += len(payload := _encode(record)) + HEAD_BYTES
+        self._write_frame(payload)
+        self._standing = record.standing
+
+    def _write_frame(self, payload: bytes) -> None:
+        data = memoryview(frame(payload, self._offset))
+        while data:
+            written = os.pwrite(self._descriptor, data, self._offset)
+            data, self._offset = data[written:], self._offset + written
+
+    def _load_checkpoint(self, generation: int) -> tuple[Position, Rows]:
+        path = self._path(_CHECKPOINT, generation)
+        payloads, self.checkpoint_bytes, _ = unframe(path.read_bytes())
+        rows: Rows = {}
+        for page in payloads[1:]:
+            rows.update(_decode_page(page))
+        if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
+            raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
+        return head.position, rows
+
+    def _load_batches(self, generation: int, chain: Chain) -> bytes:
+        """Returns its last record. Each earlier one was synced before the next was written."""
+        path = self._path(_BATCHES, generation)
+        data = path.read_bytes()
+        payloads, self._offset, is_damaged = unframe(data)
+        for payload in payloads:
+            record = _decode_record(payload)
+            for batch in record.batches:
+                if not (batch.after in chain and batch.is_intact()):
+                    raise _Damage(f"{path} does not follow from the checkpoint")
+                chain.add(batch)
+            chain.commit(record.committed)
+            self._standing = record.standing
+        self.batch_bytes += self._offset
+        if is_damaged or not payloads or (self._offset < len(data) and generation < self._generation):
+            raise _Damage(f"{path} is damaged at byte {self._offset}")
+        return bytes(payloads[-1])
+
+    def _newest_generation(self) -> int:
+        on_disk = _generations(self._folder, _CHECKPOINT) + _generations(self._folder, _BATCHES)
+        return max([self._generation, *on_disk])
+
+    def _path(self, kind: str, generation: int) -> Path:
+        return self._folder / f"{kind}{generation:08d}"
+
+
+class _Damage(Exception):
+    pass
+
+
+def _generations(folder: Path, kind: str) -> list[int]:
+    paths = own_files.files(folder, re.compile(kind + "[0-9]{8}"))
+    return sorted(int(path.name.removeprefix(kind)) for path in paths)
+
+
+def _publish(path: Path, pieces: Iterable[bytes]) -> int:
+    """Make a file appear whole, or not at all. Returns its size."""
+    draft = path.with_suffix(".new")
+    with draft.open("wb") as file:
+        for piece in pieces:
+            file.write(piece)
+        file.flush()
+        os.fsync(file.fileno())
+        size = file.tell()
+    draft.rename(path)
+    sync_folder(path.parent)
+    return size

@@ -1,0 +1,135 @@
+"""What the leader of one term knows of each member, and what it sends them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from hedgerow.cluster.journal.consensus.chain import BLANK, Chain, Position
+from hedgerow.cluster.journal.consensus.messages import (
+    AWAY,
+    NO_SEAT,
+    VACANT,
+    Ack,
+    Append,
+    Letter,
+    Missed,
+    Seats,
+    Snapshot,
+)
+
+_APPEND_BYTES = 512 << 10
+_WINDOW_BYTES = 3 << 20
+"""No more is sent to a member while this much of what it was sent is not on its disk."""
+AWAY_TICKS = 300
+"""A silent member keeps its seat this long. Until then, it makes a majority from the moment that it is back."""
+
+
+@dataclass(slots=True)
+class _Progress:
+    sent: Position
+    settled: Position
+    """Where the window begins."""
+    stored: Position = BLANK
+    round: int = 0
+    """Only what a voter says counts towards `stored` and `round`."""
+    round_sent: int = 0
+    silence: int = 0
+    is_due: bool = True
+    stranded: Missed | None = None
+
+
+class Leadership:
+    def __init__(self, me: str, members: Sequence[str], term: int, seats: Seats, chain: Chain) -> None:
+        self.term = term
+        self._seats = seats
+        self._chain = chain
+        self._majority = len(members) // 2 + 1
+        self._members = {name: _Progress(chain.tail, chain.tail) for name in members}
+        self._others = {name: progress for name, progress in self._members.items() if name != me}
+
+    @property
+    def is_established(self) -> bool:
+        return self._chain.committed.term == self.term
+
+    def confirmed(self, own_round: int) -> int:
+        """The last round in which a majority of voters had promised no later term."""
+        return sorted([own_round, *(progress.round for progress in self._others.values())])[-self._majority]
+
+    def silence(self) -> int:
+        """The ticks since a majority was heard from."""
+        return sorted([0, *(progress.silence for progress in self._others.values())])[self._majority - 1]
+
+    def tick(self) -> None:
+        for progress in self._others.values():
+            progress.silence += 1
+            progress.is_due = True
+
+    def silences(self) -> dict[str, int]:
+        """In ticks, of the other members that have a seat."""
+        return {name: it.silence for name, it in self._others.items() if self._seats[name].life > 0}
+
+    def give_up(self, name: str) -> None:
+        """Do not wait out the silence of a member that is known to have ended."""
+        self._others[name].silence = AWAY_TICKS
+
+    def leaving(self) -> Seats:
+        """The committed seats that the next term should vacate, or mark as away."""
+        if not self.is_established:
+            return {}
+        return {
+            name: seat
+            for name, progress in self._others.items()
+            if (seat := self._seats[name]).life != AWAY
+            and progress.silence >= (1 if seat.life == VACANT else AWAY_TICKS)
+        }
+
+    def has_welcomed(self, name: str, life: int) -> bool:
+        return self._seats.get(name, NO_SEAT).life == life
+
+    def on_ack(self, sender: str, ack: Ack) -> None:
+        progress = self._members[sender]
+        progress.silence = 0
+        if ack.stored and ack.stored > progress.settled:
+            progress.settled, progress.sent = ack.stored, max(progress.sent, ack.stored)
+        if not ack.is_voter:
+            return
+        progress.round = max(progress.round, ack.round)
+        if ack.stored and ack.stored > progress.stored:
+            progress.stored = ack.stored
+            held = sorted([each.stored for each in self._members.values()])[-self._majority]
+            if held.term == self.term:
+                self._chain.commit(held)
+
+    def on_missed(self, sender: str, missed: Missed) -> None:
+        progress = self._members[sender]
+        progress.silence = 0
+        if shared := [position for position in (missed.tail, missed.committed) if position in self._chain]:
+            progress.sent = progress.settled = shared[0]
+            progress.is_due = True
+        else:
+            progress.sent = progress.settled = BLANK
+            progress.stranded = missed
+
+    def letters(self, round_: int) -> list[Letter]:
+        """At most one `Append` for each member."""
+        chain = self._chain
+        letters: list[Letter] = []
+        for name, progress in self._others.items():
+            if missed := progress.stranded:
+                progress.stranded = None
+                snapshot = Snapshot(self.term, missed.life, missed.committed, chain.committed, self._seats)
+                letters.append((name, snapshot))
+            after = progress.sent if progress.sent in chain else chain.committed
+            batches = chain.between(after, chain.tail, _APPEND_BYTES) if self._has_room(progress) else []
+            if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
+                append = Append(self.term, after, tuple(batches), chain.committed, round_, self._seats)
+                letters.append((name, append))
+                progress.is_due, progress.round_sent = False, round_
+                if batches:
+                    progress.sent = batches[-1].end
+        return letters
+
+    def _has_room(self, progress: _Progress) -> bool:
+        chain = self._chain
+        if progress.settled not in chain or progress.sent not in chain:
+            return False
+        return chain.bytes_between(progress.settled, progress.sent) < _WINDOW_BYTES

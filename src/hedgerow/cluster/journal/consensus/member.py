@@ -1,0 +1,222 @@
+"""A member of the journal: a replica, the map that its committed batches make, and the callers that wait on it.
+
+It does no I/O. Whoever runs it passes in calls, messages and ticks, and then takes a `turn`.
+"""
+
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+from msgspec import msgpack
+
+from hedgerow.cluster.journal.consensus.chain import Chain, Position
+from hedgerow.cluster.journal.consensus.key_map import Changes, KeyMap, Row, Rows, Uncommitted
+from hedgerow.cluster.journal.consensus.messages import Letter, Message, Snapshot, Standing, Write
+from hedgerow.cluster.journal.consensus.replica import Replica
+from hedgerow.cluster.journal.consensus.witness import Witness
+from hedgerow.storage.refs import LATEST, REIGN, Guard
+
+MAX_BATCHES_IN_FLIGHT = 2
+"""While this many are not yet committed, transactions gather for the next."""
+_WAIT_TICKS = 30
+
+Answer: TypeAlias = Callable[[Any], object]
+"""Called once, with a result or with `FAILED`."""
+FAILED = object()
+"""The leader lost its majority. A transaction may or may not be applied."""
+
+
+class Saved(NamedTuple):
+    """What a member starts from."""
+
+    standing: Standing
+    rows: Rows
+    chain: Chain
+    """Its base is the position of `rows`."""
+
+
+@dataclass(slots=True)
+class _Flight:
+    """Verdicts, which are given once the journal is committed up to `position` and `round` is confirmed."""
+
+    position: Position
+    round: int
+    since: int
+    transactions: list[Changes]
+    verdicts: list[tuple[Answer, int | None]]
+
+
+@dataclass(slots=True)
+class _Reads:
+    round: int = 0
+    since: int = 0
+    waiting: list[tuple[Answer, Callable[[KeyMap], object]]] = field(default_factory=list)
+
+
+class Member:
+    def __init__(
+        self, me: str, members: Sequence[str], life: int, saved: Saved, witness: Witness | None = None
+    ) -> None:
+        self.replica = Replica(me, members, life, saved.standing, saved.chain, witness)
+        self.table = KeyMap(saved.rows)
+        self.applied = saved.chain.base
+        self._uncommitted: Uncommitted | None = None
+        self._verdicts: list[tuple[Answer, int | None]] = []
+        self._deferred: list[Callable[[], None]] = []
+        self._flights: deque[_Flight] = deque()
+        self._new_reads = _Reads()
+        self._reads: deque[_Reads] = deque()
+        self._ticks = 0
+        self._apply()
+        self._learn_store()
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether it leads, and takes calls."""
+        return self._uncommitted is not None
+
+    def commit(self, guards: Mapping[str, Guard], changes: Changes, answer: Answer) -> None:
+        """Decide now, and answer with the revision or None once the decision cannot be undone."""
+        assert self._uncommitted
+        self._verdicts.append((answer, self._uncommitted.decide(guards, changes)))
+
+    def decided(self, key: str) -> bytes | None:
+        """The value that the next transaction would find. It may never be committed, but then neither is that."""
+        assert self._uncommitted
+        return self._uncommitted.value(key)
+
+    def before_batch(self, decide: Callable[[], None]) -> None:
+        """Have `decide` make its commits just before the next batch leaves, with all that has gathered by then."""
+        self._deferred.append(decide)
+
+    def read(self, look: Callable[[KeyMap], object], answer: Answer) -> None:
+        """Answer with what `look` finds, once the table is known to be current."""
+        assert self._uncommitted
+        self._new_reads.waiting.append((answer, look))
+
+    def peek(self, keys: Sequence[str]) -> list[Row | None]:
+        """Read at once, which is stale if another leads by now. `REIGN` gives the guard that would then fail."""
+        assert self._uncommitted
+        rows = list(map(self.table.get, keys))
+        if REIGN in keys:
+            rows[keys.index(REIGN)] = b"", self._uncommitted.reign
+        if LATEST in keys:
+            rows[keys.index(LATEST)] = b"", self.applied.revision
+        return rows
+
+    def receive(self, sender: str, message: Message) -> None:
+        chain = self.replica.chain
+        self.replica.receive(sender, message)
+        if self.replica.chain is not chain:
+            assert isinstance(message, Snapshot)
+            self.table, self.applied = KeyMap(message.state), message.position
+            self._learn_store()
+        self._check_reign()
+
+    def tick(self) -> None:
+        self._ticks += 1
+        self.replica.tick()
+        self._check_reign()
+        if any(
+            queue and self._ticks - queue[0].since > _WAIT_TICKS for queue in (self._flights, self._reads)
+        ):
+            self._fail_callers()
+
+    def turn(self) -> tuple[list[Letter], Write | None]:
+        """Answer whoever can be answered. Returns the messages to send now, and what to write.
+
+        A `Snapshot` among the messages has no state. That is the table, until anything else is passed in.
+        """
+        self._check_reign()
+        self._apply()
+        leadership = self.replica.leadership
+        if leadership and leadership.is_established and not self._uncommitted:
+            self._uncommitted = Uncommitted(self.table, self.applied.revision, self.replica.reign)
+        if self._uncommitted:
+            self._answer()
+            self._launch(self._uncommitted)
+            self._answer()
+        return self.replica.flush()
+
+    def _apply(self) -> None:
+        chain = self.replica.chain
+        if self.applied == chain.committed:
+            return
+        own = {flight.position: flight.transactions for flight in self._flights if flight.transactions}
+        for batch in chain.between(self.applied, chain.committed):
+            if self._uncommitted and (transactions := own.get(batch.end)):
+                self._uncommitted.settle(transactions, batch)
+            else:
+                self.table.apply(batch)
+        self.applied = chain.committed
+        if not self.replica.standing.store:
+            self._learn_store()
+
+    def _learn_store(self) -> None:
+        self.replica.learn_store(store_id(self.table))
+
+    def _launch(self, uncommitted: Uncommitted) -> None:
+        replica, round_ = self.replica, 0
+        if self._new_reads.waiting and len(self._reads) < MAX_BATCHES_IN_FLIGHT:
+            reads, self._new_reads = self._new_reads, _Reads()
+            reads.round = round_ = replica.begin_round()
+            reads.since = self._ticks
+            self._reads.append(reads)
+        if (
+            (self._verdicts or self._deferred)
+            and replica.leadership
+            and len(self._flights) < MAX_BATCHES_IN_FLIGHT
+        ):
+            self._decide_deferred()
+            verdicts, self._verdicts = self._verdicts, []
+            if uncommitted.unsealed:
+                transactions, body = uncommitted.seal()
+                flight = _Flight(
+                    replica.propose(uncommitted.revision, body), 0, self._ticks, transactions, verdicts
+                )
+            else:  # A failed guard is a read, of what may not be committed yet.
+                flight = _Flight(
+                    replica.chain.tail, round_ or replica.begin_round(), self._ticks, [], verdicts
+                )
+            self._flights.append(flight)
+
+    def _answer(self) -> None:
+        flights, reads = self._flights, self._reads
+        if not (flights or reads):
+            return
+        confirmed = self.replica.confirmed()
+        while flights and flights[0].position <= self.applied and flights[0].round <= confirmed:
+            for answer, revision in flights.popleft().verdicts:
+                answer(revision)
+        while reads and reads[0].round <= confirmed:
+            for answer, look in reads.popleft().waiting:
+                answer(look(self.table))
+
+    def _check_reign(self) -> None:
+        if self._uncommitted and self._uncommitted.reign != self.replica.reign:
+            self._fail_callers()
+            self._uncommitted = None
+            self._flights.clear()
+            self._reads.clear()
+
+    def _decide_deferred(self) -> None:
+        while self._deferred:
+            self._deferred.pop(0)()
+
+    def _fail_callers(self) -> None:
+        self._decide_deferred()
+        for verdicts in (*(flight.verdicts for flight in self._flights), self._verdicts):
+            for answer, _ in verdicts:
+                answer(FAILED)
+            verdicts.clear()
+        for reads in (*self._reads, self._new_reads):
+            for answer, _ in reads.waiting:
+                answer(FAILED)
+            reads.waiting.clear()
+
+
+def store_id(rows: Rows | KeyMap) -> str:
+    """The id in the `Store` record, or nothing while there is none. Importing `format` would bring in Arrow."""
+    row = rows.get("store")
+    return str(msgpack.decode(row[0])[1]) if row else ""

@@ -1,0 +1,430 @@
+"""Replication and recovery of the journal, as a state machine: messages and ticks in, messages and writes out.
+
+A *term* has at most one leader. A member *promises* a term, and from then on refuses all earlier ones. The leader
+sends its batches to all, and one is *committed* once a majority of voters have synced it, or a later batch, of the
+leader's own term. So far this is Raft. The rest is there because no member trusts its own disk, which may have been
+emptied, damaged, or put back to last week while its process was not running.
+
+1. A member that starts is not a *voter*. It follows the leader, but counts towards no majority.
+2. It becomes one by syncing the opening batch of a term whose votes were asked after it started. Copying the leader
+   of an older term is not enough: an acknowledgement from its last life may still be on its way, and count. A sitting
+   leader therefore holds a new election for each newcomer.
+3. A candidate first collects reports, and then sends vote requests that each name a report. A member votes only if its
+   life and its standing (its promise, its seats, and whether it is sound) are still those of the report, and its
+   journal is no better than the candidate's. The new term exceeds every reported promise.
+4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members that
+   are not *away*, and a majority must have found their files intact. That is a *cold start*.
+5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
+   that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
+6. A zone has one *seat*, since a machine that was replaced may run on beside its successor. A candidate takes the
+   latest seats of its reports, and gives a new one to each life that reported without it. A member keeps the seats of
+   the term that it promised. Only the life in a seat is a voter, and only once it has synced an opening batch there.
+7. A member keeps its seat across a restart if a *witness*, outside its disk, holds every promise and acknowledgement
+   that it has sent, and its files have them all. It is then as a member of Raft that has restarted.
+8. A leader makes the seat of a member that has gone *vacant*, by an election. Once that term's opening batch is
+   committed, another marks the seat as away. A cold start skips a minority of members only if every intact report of
+   the others says that all of those are away.
+
+Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
+that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
+can still matter. Its acknowledgements were for terms that had been won before it started. The term that made it a
+voter was voted for later, by a majority that had promised those, so it is a later term, whose journal has all that they
+can ever commit. Its promises may have gone to a candidate that is still collecting. But that one had all its reports
+before the restart, and needs one of the majority that has voted since. Either that member had already promised,
+so the new term is higher; or its promise has changed since its report, and it refuses. So majorities of voters behave
+as Raft's do. In a cold start, every committed batch and every won term is known to a majority, of which at least one
+is not bad, and that one refuses a candidate that knows less.
+
+An earlier life that runs on can say new things too, but none counts. Its successor's seat was synced by a majority of
+the other zones, and every later quorum has the report of one of them. So no later candidate counts its vote, and it
+follows a later leader only with seats that say it is no voter. It can return only as a newcomer, which unseats the
+successor in the same way. If it stands for its zone in a cold start, its disk is an old one, and counts as bad.
+
+A cold start that skips members still hears a majority, of which some are not bad, and each of those says that the
+skipped are away. So their vacancies were committed. The last of them was committed by the others alone, as was all
+since, unless one was seated again. But the first such term was voted for by a majority of the others too, and one of
+them that is not bad would know of it: only a later vacancy can take the place of that seat, and no mark of an earlier
+one. So every committed batch and won term is known to a majority that is all heard.
+
+Ticks, ranks and refusals only decide who tries, and when. `` checks a model of these rules exhaustively,
+and this code in a simulator.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import astuple, replace
+
+from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position
+from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
+from hedgerow.cluster.journal.consensus.leadership import Leadership
+from hedgerow.cluster.journal.consensus.messages import (
+    NO_SEAT,
+    Ack,
+    Append,
+    Letter,
+    Message,
+    Missed,
+    Poll,
+    Refusal,
+    Report,
+    Seat,
+    Seats,
+    Snapshot,
+    Standing,
+    Synced,
+    Vote,
+    VoteRequest,
+    Write,
+)
+from hedgerow.cluster.journal.consensus.witness import Witness
+
+TICK_SECONDS = 0.1
+ELECTION_TIMEOUT_TICKS = 5
+"""A member that has heard no leader for this long tries to lead."""
+UNFIT_TICKS = 10
+"""The handicap of a member that should lead only if no other can."""
+_FREE_TICKS = 4
+_RESIGN_TICKS = 10
+_ORDER_TICKS = 300
+_MOST_VOTING_TICKS = 48
+_SALVAGE_LEAP = 1 << 32
+"""A salvage skips this many terms and revisions, so that it does not use again those of the batches that it loses."""
+
+
+class Replica:
+    """Call `receive`, `tick` and `propose` in any order, and then `flush`."""
+
+    def __init__(
+        self,
+        me: str,
+        members: Sequence[str],
+        life: int,
+        standing: Standing,
+        chain: Chain,
+        witness: Witness | None = None,
+    ) -> None:
+        self.me = me
+        self.standing = standing
+        self.chain = chain
+        self.leader: str | None = None
+        self.reign = 0
+        """Nonzero while this member leads. It stays the same across its own elections, in which no batch is lost."""
+        self.leadership: Leadership | None = None
+        self.election: Election | None = None
+        self.handicap = 0
+        """How unfit it is to lead. It ranks below those with less, and waits so many more ticks for its turn."""
+        self._members = members
+        self._life = life
+        self._witness = witness if witness and witness.vouches_for(standing, chain.tail) else Witness()
+        self._seat = self._witness.seat
+        """The last in which this life, or one that the witness vouches for, has synced an opening batch."""
+        self._silence = ELECTION_TIMEOUT_TICKS
+        self._voting_ticks = ELECTION_TIMEOUT_TICKS
+        self._order, self._order_ticks = Order(), 0
+        self._resigned_ticks = 0
+        self._own_round = 0
+        self._round = 0
+        self._matched = BLANK
+        self._stored: Position | None = None
+        """With `_round` and `_matched`, how far this member has followed the leader of the term that it promised."""
+        self._letters: list[Letter] = []
+        self._snapshot: Snapshot | None = None
+        self._batches: list[Batch] = []
+        self._held: list[Letter] = []
+        """With `_snapshot` and `_batches`, the next `Write`."""
+
+    @property
+    def is_voter(self) -> bool:
+        return self._seat == self.known_seat(self.me)
+
+    def known_seat(self, zone: str) -> Seat:
+        return self.standing.seats.get(zone, NO_SEAT)
+
+    def receive(self, sender: str, message: Message) -> None:
+        match message:
+            case Append():
+                self._on_append(sender, message)
+            case Ack():
+                self._on_ack(sender, message)
+            case Synced():
+                self._on_synced(message)
+            case Missed() if self.leadership and message.term == self.leadership.term:
+                self.leadership.on_missed(sender, message)
+            case Snapshot():
+                self._on_snapshot(sender, message)
+            case Poll():
+                self._letters.append((sender, self._report(sender)))
+            case Report():
+                self._on_report(sender, message)
+            case VoteRequest():
+                self._on_vote_request(sender, message)
+            case Vote() | Refusal():
+                self._on_vote(sender, message)
+
+    def tick(self) -> None:
+        self._silence += 1
+        self._order_ticks -= 1
+        self._resigned_ticks -= 1
+        if self.leadership:
+            self.leadership.tick()
+            if self.leadership.silence() >= _RESIGN_TICKS:
+                self.resign()
+        if self.election:
+            self._tick_election(self.election)
+        elif self.leadership.leaving() if self.leadership else self._silence >= ELECTION_TIMEOUT_TICKS:
+            self._stand()
+
+    def lose_leader(self) -> None:
+        """Do not wait out the silence of a leader that is known to have ended or resigned."""
+        self._silence = max(self._silence, ELECTION_TIMEOUT_TICKS)
+        if not (self.election or self.reign):
+            self._stand()
+
+    def resign(self) -> None:
+        """Make way for any other member that can lead."""
+        self._resigned_ticks = UNFIT_TICKS
+        self._stand_anew()
+
+    def allow(self, order: Order) -> None:
+        """Apply an operator's order to the next cold start, if that comes soon."""
+        self._order, self._order_ticks = order, _ORDER_TICKS
+        self._stand_down()
+
+    def propose(self, revision: int, body: bytes) -> Position:
+        assert self.leadership
+        term = self.leadership.term
+        self._add(Batch.make(self.chain.tail, term, revision, body))
+        self._once_synced(self.me, Synced(term, self.chain.tail, True))
+        return self.chain.tail
+
+    def begin_round(self) -> int:
+        """Ask whether this member still leads. It does, as of now, once `confirmed` reaches the result."""
+        self._own_round += 1
+        return self._own_round
+
+    def confirmed(self) -> int:
+        if not (self.leadership and self.leadership.is_established):
+            return 0
+        return self.leadership.confirmed(self._own_round if self.is_voter else 0)
+
+    def testify(self, synced: Sequence[Letter]) -> Witness:
+        """Pass in the letters of finished writes. Keep the result before sending them, and before the next `flush`."""
+        self._witness = self._witness.after(synced, self._seat, self.standing.store)
+        return self._witness
+
+    def learn_store(self, store: str) -> None:
+        is_sound = self.standing.is_sound and not are_foreign(store, self.standing.store)
+        self.standing = replace(self.standing, store=store, is_sound=is_sound)
+
+    def flush(self) -> tuple[list[Letter], Write | None]:
+        """The messages to send now, and what to write."""
+        letters, self._letters = self._letters, []
+        if self.leadership:
+            letters += self.leadership.letters(self._own_round)
+        if not self._held:
+            return letters, None
+        write = Write(self._snapshot, self.standing, self._batches, self.chain.committed, self._held)
+        self._snapshot, self._batches, self._held = None, [], []
+        return letters, write
+
+    # Following
+
+    def _on_append(self, sender: str, append: Append) -> None:
+        if not self._follow(sender, append.term, append.seats):
+            return
+        chain = self.chain
+        if append.after not in chain:
+            self._letters.append((sender, Missed(append.term, self._life, chain.tail, chain.committed)))
+            return
+        for batch in append.batches:
+            self._add(batch)
+        end = append.batches[-1].end if append.batches else append.after
+        chain.commit(min(append.committed, end))
+        self._match(end, self.known_seat(self.me).life == self._life and end.term == append.term)
+        if append.round > self._round or not append.batches:
+            self._round = max(self._round, append.round)
+            self._acknowledge(sender)
+
+    def _on_snapshot(self, sender: str, snapshot: Snapshot) -> None:
+        if not self._follow(sender, snapshot.term, snapshot.seats):
+            return
+        if snapshot.position in self.chain:
+            self.chain.commit(snapshot.position)
+        elif (snapshot.life, snapshot.replaces) == (self._life, self.chain.committed):
+            self.chain, self._snapshot, self._batches = Chain(snapshot.position), snapshot, []
+            self._matched = BLANK
+        else:
+            return
+        self._match(snapshot.position, False)
+
+    def _follow(self, sender: str, term: int, seats: Seats) -> bool:
+        if term < self.standing.promise:
+            self._acknowledge(sender)
+            return False
+        if term > self.standing.promise:
+            self._promise(term, seats)
+        elif seats != self.standing.seats:  # It had promised the term to a rival.
+            self.standing = replace(self.standing, seats=seats)
+        if self.leader != sender or self.election:
+            self._stand_down()
+            self.leader, self._voting_ticks = sender, ELECTION_TIMEOUT_TICKS
+        self._silence = 0
+        return True
+
+    def _match(self, position: Position, is_welcome: bool) -> None:
+        """The journal is the leader's up to `position`. Say so once that is on disk."""
+        if position > self._matched or (is_welcome and not self.is_voter):
+            self._matched = max(self._matched, position)
+            if is_welcome:
+                self._mark_sound()
+            self._once_synced(self.me, Synced(self.standing.promise, position, is_welcome))
+
+    def _on_synced(self, synced: Synced) -> None:
+        if synced.term != self.standing.promise:
+            return
+        self._stored = max(self._stored or BLANK, synced.position)
+        if synced.is_welcome and not self.is_voter:
+            self._seat, self._order_ticks = self.known_seat(self.me), 0
+        if self.leadership:
+            self.leadership.on_ack(self.me, self._ack())
+        elif self.leader and self.leader != self.me:
+            self._acknowledge(self.leader)
+
+    def _ack(self) -> Ack:
+        return Ack(self.standing.promise, self._life, self.is_voter, self._round, self._stored)
+
+    def _acknowledge(self, leader: str) -> None:
+        if self._letters and self._letters[-1][0] == leader and isinstance(self._letters[-1][1], Ack):
+            self._letters.pop()
+        self._letters.append((leader, self._ack()))
+
+    # Leading
+
+    def _on_ack(self, sender: str, ack: Ack) -> None:
+        leadership = self.leadership
+        if not leadership or ack.term < leadership.term:
+            return
+        if ack.term == leadership.term:
+            leadership.on_ack(sender, ack)
+            if ack.is_voter or not ack.stored or leadership.has_welcomed(sender, ack.life):
+                return
+        if not self.election:
+            self._stand(newcomer=sender)
+
+    def _stand_down(self) -> None:
+        self.reign, self.leader, self.leadership, self.election = 0, None, None, None
+
+    # Electing
+
+    def _report(self, asker: str) -> Report:
+        is_free = self.leader in (None, asker) or (self.leader != self.me and self._silence >= _FREE_TICKS)
+        promise, is_sound, store, seats = astuple(self.standing)
+        tail, handicap = self.chain.tail, max(self.handicap, self._resigned_ticks)
+        return Report(self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap)
+
+    def _on_report(self, sender: str, report: Report) -> None:
+        if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
+            self.lose_leader()
+        if self.election:
+            self.election.hear(sender, report)
+            self._consider(self.election)
+
+    def _stand(self, newcomer: str | None = None) -> None:
+        order = self._order if self._order_ticks > 0 else Order()
+        self.election = Election(self.me, self._members, order, newcomer)
+        self.election.leaving = self.leadership.leaving() if self.leadership else {}
+        # Those who stood a moment earlier were told that this member still heard its leader.
+        self._letters += [(name, self._report(name)) for name in self._members if name != self.me]
+        self._poll(self.election)
+
+    def _stand_anew(self) -> None:
+        """Its reports tell those who follow it, or have voted for it, that they are free."""
+        self._stand_down()
+        self._stand()
+
+    def _poll(self, election: Election) -> None:
+        self._letters += [(name, Poll()) for name in self._members if name != self.me]
+        self._consider(election)
+
+    def _tick_election(self, election: Election) -> None:
+        election.tick()
+        if election.term and election.ticks >= self._voting_ticks:
+            self._voting_ticks = min(2 * self._voting_ticks, _MOST_VOTING_TICKS)  # The disks may be slow.
+            self._stand_anew()
+        elif election.term:
+            self._request_votes(election)
+        elif self.reign and election.ticks >= ELECTION_TIMEOUT_TICKS:
+            self.election = None
+        else:
+            self._poll(election)
+
+    def _consider(self, election: Election) -> None:
+        election.hear(self.me, self._report(self.me))
+        if self.reign and not election.term and election.is_outdone():
+            # A later term has been won. Those who still follow us would keep its members from a quorum.
+            return self._stand_down()
+        if election.term or not election.could_win():
+            return
+        # A sitting leader serves until it asks for votes. The more it can ask, the less one slow disk matters.
+        if (election.ticks or election.are_all_free()) if self.reign else election.is_its_turn(self.leader):
+            self._open_voting(election)
+
+    def _open_voting(self, election: Election) -> None:
+        leap = _SALVAGE_LEAP if election.order.salvage else 1
+        election.term, election.ticks = election.highest_promise() + leap, 0
+        self.leadership, self.leader = None, self.me
+        self._promise(election.term, election.seats())
+        self._once_synced(self.me, Vote(election.term, self._life))
+        self._request_votes(election)
+
+    def _request_votes(self, election: Election) -> None:
+        tail, store, seats = self.chain.tail, self.standing.store, self.standing.seats
+        for name, report in election.reports.items():
+            if name != self.me:
+                reported = Standing(report.promise, report.is_sound, report.store, report.seats)
+                request = VoteRequest(election.term, self._life, tail, store, report.life, reported, seats)
+                self._letters.append((name, request))
+
+    def _on_vote_request(self, sender: str, request: VoteRequest) -> None:
+        is_as_reported = (request.life, request.standing) == (self._life, self.standing)
+        counts_for_nothing = not self.is_voter and are_foreign(request.store, self.standing.store)
+        if is_as_reported and (self.chain.tail <= request.tail or counts_for_nothing):
+            self._follow(sender, request.term, request.seats)
+            self._once_synced(sender, Vote(request.term, request.candidate_life))
+        elif (sender, request.term) == (self.leader, self.standing.promise):
+            self._silence = 0
+        else:
+            self._letters.append((sender, Refusal(request.term, request.candidate_life)))
+
+    def _on_vote(self, sender: str, vote: Vote | Refusal) -> None:
+        election = self.election
+        if not election or (vote.term, vote.candidate_life) != (election.term, self._life):
+            return
+        (election.voted if isinstance(vote, Vote) else election.refused).add(sender)
+        if election.has_lost():
+            self._stand_anew()
+        elif election.has_won():
+            self.leadership = Leadership(
+                self.me, self._members, election.term, self.standing.seats, self.chain
+            )
+            self.reign, self.election = self.reign or election.term, None
+            self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
+            self._mark_sound()
+            self.propose(self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage, b"")
+
+    # Writing
+
+    def _promise(self, term: int, seats: Seats) -> None:
+        self.standing = replace(self.standing, promise=term, seats=seats)
+        self._round, self._matched, self._stored = 0, BLANK, None
+
+    def _mark_sound(self) -> None:
+        if not self.standing.is_sound:
+            self.standing = replace(self.standing, is_sound=True)
+
+    def _add(self, batch: Batch) -> None:
+        if self.chain.add(batch):
+            self._batches.append(batch)
+
+    def _once_synced(self, receiver: str, message: Message) -> None:
+        self._held.append((receiver, message))

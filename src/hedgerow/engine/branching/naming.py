@@ -1,0 +1,138 @@
+"""Making, protecting, listing and deleting branches and pins."""
+
+import os
+
+from msgspec.structs import replace
+
+from hedgerow.api import limits
+from hedgerow.api.outcomes import Outcome, RefInfo, RefKind, RefOutcome
+from hedgerow.engine.branching import subsets
+from hedgerow.engine.core import Engine
+from hedgerow.engine.history import merged
+from hedgerow.engine.landing import notices
+from hedgerow.engine.operations import directory, pooling
+from hedgerow.engine.operations.commit_ids import is_id_of
+from hedgerow.engine.operations.operation import Attempt, Stale
+from hedgerow.errors import AlreadyExists, NotFound, NotMerged
+from hedgerow.format import records
+from hedgerow.format.claims import Claims
+from hedgerow.format.pack import Manifest, StoredCommit
+from hedgerow.format.records import Ref, decode, encode
+from hedgerow.storage.objects import Lost
+from hedgerow.storage.refs import prefix_end
+from hedgerow.util.tasks import map_limited
+
+PAGE = 2000
+
+
+async def create(
+    attempt: Attempt,
+    kind: RefKind,
+    name: str,
+    source: str | None,
+    exist_ok: bool,
+    where: bytes | Claims = b"",
+) -> Outcome:
+    existing, revision = attempt.ref(name)
+    if existing and exist_ok and existing.kind == kind:
+        return await attempt.settle(RefOutcome(kind, name, existing.head))
+    limits.check_new_ref_name(name)
+    if existing:
+        raise AlreadyExists(f"there is already a {existing.kind} {name!r}")
+    intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", await attempt.engine.now()
+    if source is None:
+        root = StoredCommit(
+            parents=(),
+            op_id=intent.op_id,
+            author=intent.author,
+            message=intent.message,
+            time=now,
+            added=0,
+            unchanged=0,
+            line=line,
+            depth=0,
+            forks={},
+            segments=[],
+            manifest=Manifest(is_counted=True),
+            token=intent.permit.token,
+        )
+        (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
+    elif where:
+        head = await subsets.make(attempt, source, where, line, now)
+    else:
+        head = await attempt.resolve(source)
+    parent = None if source is None else attempt.ref(source)[0]
+    origins = merged.origins_after(parent) if parent else ()
+    key = records.REF + name
+    ref = Ref(kind, head, line, now, message=intent.message, tabled=revision > 0, origins=origins)
+    return await attempt.settle(RefOutcome(kind, name, head), {key: revision}, {key: encode(ref)})
+
+
+async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> Outcome:
+    ref, revision = attempt.branch(name)
+    if head is not None and not await is_id_of(attempt.engine, head, ref.head):
+        raise NotFound(f"there is no branch {name!r} at {head!r:.80}: it is at {ref.head}")
+    is_merged, guards, changes = await merged.ending(attempt, ref, force)
+    if not (is_merged or force):
+        if (await directory.read(attempt.engine, [name])).entries[name] != attempt.entries[name]:
+            await _ask_for_turn(attempt, name)
+            raise Stale  # Another delete may have taken the record of its merges with it.
+        raise NotMerged(
+            f"the branch {name!r} holds commits that were never merged, or only into its own forks or into "
+            "branches that were deleted by force; merge it, or force the delete"
+        )
+    key = records.REF + name
+    changes[key] = records.TOMBSTONE if ref.tabled else None
+    if limits.BARE_EPOCH.fullmatch(name):  # An earlier release made it. It must not turn into a commit's id.
+        changes[records.DROPPED + name] = b""
+    return await _swap(attempt, RefOutcome("delete", name, ref.head), guards | {key: revision}, changes)
+
+
+async def protect(attempt: Attempt, name: str, is_protected: bool) -> Outcome:
+    """The flag is in the ref, which every operation reads and every change swaps, so it costs them nothing."""
+    ref, revision = attempt.branch(name)
+    key = records.REF + name
+    changed = replace(ref, protected=is_protected, message=attempt.intent.message, leaving=False)
+    return await _swap(attempt, RefOutcome("branch", name, ref.head), {key: revision}, {key: encode(changed)})
+
+
+async def _swap(
+    attempt: Attempt, outcome: RefOutcome, guards: dict[str, int], changes: dict[str, bytes | None]
+) -> Outcome:
+    """Swap a ref outside its queue. After two failures, a notice has the queue wait for the next try."""
+    if attempt.earlier > 1:
+        changes[notices.RESERVED + outcome.name] = None
+    try:
+        return await attempt.settle(outcome, guards, changes)
+    except Stale:
+        await _ask_for_turn(attempt, outcome.name)
+        raise
+
+
+async def _ask_for_turn(attempt: Attempt, name: str) -> None:
+    if seconds := attempt.reserve_seconds:
+        notice = notices.Notice(attempt.intent.op_id, attempt.lease, seconds)
+        await attempt.engine.errands.post(attempt.engine.refs, name, notice)
+
+
+async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInfo]:
+    """The next `PAGE` refs in the order of their names. Finding which are merged takes a read for each."""
+    engine = pooling.pooled(engine)
+
+    async def describe(item: tuple[str, Ref]) -> RefInfo:
+        name, ref = item
+        try:
+            is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
+        except Lost as error:
+            raise type(error)(f"cannot tell whether the branch {name!r} is merged: {error}") from None
+        is_untouched = is_merged and merged.is_untouched(ref, await engine.commits.get(ref.head))
+        return RefInfo(
+            name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched, ref.protected
+        )
+
+    entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
+    return await map_limited(
+        describe,
+        [(k.removeprefix(records.REF), decode(e.value, type=Ref)) for k, e in entries],
+        pooling.AT_ONCE,
+    )

@@ -1,0 +1,594 @@
+"""A commit in the making: what it changes, and the premises on which that is right.
+
+A draft is planned against one head, and may land on any later one at which its premises hold. They are enough,
+because whatever changes a cell makes some segment held that claims it, and of two such rivals the later in the log
+knows the earlier:
+
+- A cell that the draft changes lies in a segment that it makes held. The rivals that it knows must stay absent. One
+  that it does not know is later, and raises that segment's shadow on landing, so the segment's state must stay too.
+- For a value that the draft leaves as it is, the segment where that stands must keep its state, since whatever
+  overlays it raises its shadow.
+- A row that is there leaves only by a removal or replacement, and the manifest counts those.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from hedgerow import values
+from hedgerow.api.access import NO_PRODUCER, Effect
+from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.data.segments import Kind, Types
+from hedgerow.engine.drafting import column_types
+from hedgerow.engine.drafting.conflicts import Conflicts, type_conflict
+from hedgerow.engine.drafting.landing_order import MOST_DATES, LandingOrder, idle_claims
+from hedgerow.engine.drafting.preparing import prepare
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.landing.batch import TICK, Proposal
+from hedgerow.engine.operations.operation import Attempt, Stale, Unread
+from hedgerow.errors import HedgerowError
+from hedgerow.format import masks
+from hedgerow.format import segment as segments
+from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
+from hedgerow.format.derivations import Derivation
+from hedgerow.format.detaches import Detached
+from hedgerow.format.pack import Pointer
+from hedgerow.format.records import DATE_PRODUCER
+from hedgerow.format.segment import Segment, decode_type, encode_type
+from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
+from hedgerow.util.tasks import map_limited, offload
+
+_MOST_REPLAYED_SEGMENTS = 128
+"""A plan that names more is not kept in its commit."""
+MOST_QUEUED_SEGMENTS = 4096
+"""One that names more is prepared before it goes to the queue."""
+_SEGMENTS_A_STEP = 256
+ROW = ""
+"""In the place of a key's column, the row."""
+
+
+class Staged(NamedTuple):
+    """A segment that the operation has put in the log. It is garbage unless it is kept."""
+
+    number: int
+    segment: Segment
+    rivals: I64
+
+
+class Source(NamedTuple):
+    """What a merge takes in."""
+
+    name: str
+    commit: Pointer
+    lines: Iterable[tuple[str, int]]
+
+
+class _Edit(NamedTuple):
+    number: int
+    segment: Segment
+    positions: I64 | None
+    """None for all."""
+    is_held: bool
+    flags: int
+
+
+@dataclass
+class Moves:
+    """The rows that were removed, replaced or restored, by address."""
+
+    left: list[int] = field(default_factory=list)
+    came: list[int] = field(default_factory=list)
+    """These two leave out a row that has taken the place of one with the same payload."""
+    carried: dict[int, int] = field(default_factory=dict)
+    """For a row that takes over the keys of another, that other."""
+
+    def __bool__(self) -> bool:
+        return bool(self.left or self.came or self.carried)
+
+
+class Draft:
+    def __init__(self, attempt: Attempt, branch: str, target: Version, fence: Fence | None = None) -> None:
+        self.attempt = attempt
+        self.engine = attempt.engine
+        self.branch = branch
+        self.target = target
+        self.ground = target
+        """The target with what a large merge has taken in bulk. The edits apply to this."""
+        self.fence = fence or attempt.fence
+        self.order = LandingOrder(attempt)
+        self.conflicts = Conflicts()
+        self.counts = Counts()
+        self.replaced = 0
+        """How many of those added take the place of a row or value that showed."""
+        self.hidden = 0
+        """How many of those added do not show, less how many of those removed did not."""
+        self.gained: Counter[str] = Counter()
+        self.lost: Counter[str] = Counter()
+        """How many rows gain and lose each column. One whose value is replaced does both."""
+        self.types: dict[str, pa.DataType | None] = {}
+        """Those of what it adds. None notes a key that only removed rows gain."""
+        self.narrowed: dict[str, pa.DataType | None] = {}
+        """The types that an undo or a merge sets, whatever the columns have now. None frees one."""
+        self.source_id: Pointer = ""
+        """What a merge takes in."""
+        self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
+        self.moves = Moves()
+        self.changed: set[str] = set()
+        """The producers whose cells it changes, hides or shows. To store a value again is no change."""
+        self.superseded: set[str] = set()
+        """Those for which it takes the right to replace. A merge works that out in full only for a protected branch."""
+        self._restores_freely = False
+        self.revises_rows = self.spoils_plans = self.changes_values = False
+        self.rests_on_all_values = self.rests_on_all_rows = False
+        self.rests_on_gaps: set[str] = set()
+        """The keys that must stay absent from cells which it does not change."""
+        self.detached: Detached | None = None
+        self.derivation: Derivation | None = None
+        """That of the values which it stores."""
+        self.reverted = ""
+        self.restores_bases = False
+        self.spare_bases: list[tuple[str, str, I64, I64]] = []
+        """For a producer, a key and some rows, the bases of the equal values that a merge did not keep."""
+        self.reverts: dict[str, str] = {}
+        self.written: dict[int, Segment] = {}
+        self._stored: dict[int, Types] = {}
+        """The types of the values in each segment that it has staged. Nulls can be read as any type."""
+        self._suppressed: list[tuple[str, I64]] = []
+        self._edits: list[_Edit] = []
+        self._seen: set[int] = set()
+        self._shadows: set[int] = set()
+        self._states: dict[int, int] = {}
+        self._absent: set[int] = set()
+
+    @classmethod
+    async def begin(cls, attempt: Attempt, branch: str, fence: Fence | None = None) -> "Draft":
+        if not attempt.may_plan_on(branch):
+            raise Unread
+        ref, _ = attempt.branch(branch)
+        return cls(attempt, branch, await attempt.engine.commits.version(ref.head), fence)
+
+    @property
+    def is_protected(self) -> bool:
+        return self.attempt.branch(self.branch)[0].protected
+
+    def part(self) -> "Draft":
+        """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
+        part = Draft(self.attempt, self.branch, self.target, self.fence)
+        part.conflicts, part.source_id, part.order = self.conflicts, self.source_id, self.order
+        return part
+
+    def include(self, part: "Draft") -> None:
+        for name in Counts.__struct_fields__:
+            setattr(self.counts, name, getattr(self.counts, name) + getattr(part.counts, name))
+        self.replaced += part.replaced
+        self.hidden += part.hidden
+        self.gained.update(part.gained)
+        self.lost.update(part.lost)
+        for column, type in part.types.items():
+            self.take_type(column, type)
+        self.clashes |= part.clashes
+        self.moves.left += part.moves.left
+        self.moves.came += part.moves.came
+        self.moves.carried |= part.moves.carried
+        self.changed |= part.changed
+        self.spare_bases += part.spare_bases
+        self.superseded |= part.superseded
+        self.revises_rows |= part.revises_rows
+        self.written |= part.written
+        self._stored |= part._stored
+        self._suppressed += part._suppressed
+        self._edits += part._edits
+        self._seen |= part._seen
+        self._shadows |= part._shadows
+        self._states |= part._states
+        self._absent |= part._absent
+
+    def supersede(self, producer: str = NO_PRODUCER, *, only_if: object = True) -> None:
+        if only_if:
+            self.superseded.add(producer)
+
+    def take_type(self, column: str, type: pa.DataType | None) -> None:
+        if (ours := self.types.get(column)) is None:
+            self.types[column] = type
+        elif type is not None and ours != type:
+            if (unified := values.unify(ours, type)) is None:
+                self.clashes[column] = ours, type
+            else:
+                self.types[column] = unified
+
+    def gain(self, column: str, type: pa.DataType, count: int) -> None:
+        self.take_type(column, type)
+        self.gained[column] += count
+
+    async def gain_whole(self, source: Version, numbers: I64, kind: Kind, count: int) -> None:
+        """Count this many positions of these segments of the source, for which the target had nothing."""
+        producer, keys = kind.producer, sorted(kind.keys)
+        if producer:
+            self.changed.add(producer)
+        if producer and kind.is_removal:
+            for key in keys:
+                self.take_type(key_column(producer, key), None)
+            return
+        types = await column_types.brought(self.engine, source, self.target, numbers, producer, keys)
+        for column, type in types.items():
+            self.gain(column, type, count)
+        self.counts.added += count * (len(keys) if producer else 1)
+
+    def narrow(self, column: str, type: pa.DataType | None) -> None:
+        """Set a type that holds all that the column has after this draft, and so rest on no more arriving."""
+        self.narrowed[column] = type
+        self.supersede(_producer_of(column))
+        self.rests_on_all_values = True
+        self.rests_on_all_rows |= not is_key_column(column)
+
+    def excuse_restores(self) -> None:
+        """Those made so far take no right to replace. A merge of them does, so it cannot reuse this plan."""
+        self._restores_freely, self.superseded = bool(self.superseded), set()
+
+    def suppress(self, column: str, stored: I64) -> None:
+        """Count the source's rows or values at these addresses as suppressed."""
+        if len(stored):
+            self._suppressed.append((column, stored))
+            self.counts.suppressed += len(stored)
+
+    def suppress_once(self, column: str, stored: I64) -> None:
+        """The same, for those that are not counted yet."""
+        counted = [each for name, each in self._suppressed if name == column]
+        self.suppress(column, np.setdiff1d(stored, np.concatenate([stored[:0], *counted])))
+
+    async def stage(
+        self,
+        producer: str | None,
+        keys: Iterable[str],
+        columns: Mapping[str, pa.Array],
+        claims: Claims,
+        is_removal: bool = False,
+    ) -> Staged:
+        """Store a segment, give it its place in the log, and find its rivals."""
+        size_bytes = sum(column.get_total_buffer_size() for column in columns.values())
+        args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
+        made_at = (await self.engine.now()).timestamp()
+        segment, data, packed = await offload(
+            size_bytes, segments.encode, *args, self.engine.objects, made_at, self.derivation
+        )
+        self.engine.index.announce(segment, packed)
+        await self.engine.objects.put(segment.object, data)
+        revision = await self.order.revision()
+        if (number := await self.engine.committer.append(segment, self.fence)) is None:
+            raise Stale
+        self.order.noted[number] = revision
+        self.engine.log.remember(number, segment)
+        if not (segment.claims_ids or is_removal):
+            self._stored[number] = {
+                key: columns[key].type for key in segment.keys if columns[key].null_count < segment.size
+            }
+        upto = max(number - 1, self.target.manifest.last)
+        met = await self.engine.index.overlapping(number, segment, claims, upto)
+        return Staged(number, segment, await self.rivals(number, segment, np.array(met, np.int64)))
+
+    async def rivals(self, number: int, segment: Segment, met: I64) -> I64:
+        """Those of the segments that a probe for this one's claims met which have one of its keys."""
+        met = met.compress(met != number)
+        if segment.claims_ids or not len(met):
+            return met
+        keys = set(segment.keys)
+        others = (await self.engine.log.get(met.tolist())).items()
+        found = [
+            n for n, other in others if other.producer == segment.producer and not keys.isdisjoint(other.keys)
+        ]
+        return np.array(found, np.int64)
+
+    async def keep(self, staged: Staged, overlaid: I64 | None = None, is_contested: bool = False) -> None:
+        """Hold all of a segment that this operation wrote."""
+        self.written[staged.number] = staged.segment
+        self.see(staged.number)
+        await self.hold(staged.number, staged.segment, None, staged.rivals, overlaid, is_contested)
+
+    async def hold(
+        self,
+        number: int,
+        segment: Segment,
+        positions: I64 | None,
+        rivals: I64,
+        overlaid: I64 | None = None,
+        is_contested: bool = False,
+    ) -> None:
+        """Hold these positions. `rivals` claim any of them, and what they replace is stored at `overlaid`, if known."""
+        self._edits.append(
+            _Edit(number, segment, positions, True, CONTESTED * (is_contested or len(rivals) > 0))
+        )
+        self._states[number] = await self.target.state(number)
+        if len(rivals):
+            states = await self.target.states(rivals)
+            unseen = states & SEEN == 0
+            self._absent.update(rivals[unseen & (states & LIVE == 0)].tolist())
+            await self.watch(rivals[unseen & (states & LIVE != 0)])
+            standing = rivals if overlaid is None else distinct(overlaid[overlaid != 0] >> POSITION_BITS)
+            self._shadows.update(rivals[unseen].tolist(), standing.tolist())
+
+    def release(self, number: int, segment: Segment, positions: I64) -> None:
+        self._edits.append(_Edit(number, segment, positions, False, CONTESTED))
+
+    def released(self) -> list[int]:
+        return [edit.number for edit in self._edits if not edit.is_held]
+
+    def contest(self, stored: I64) -> None:
+        """Note that the values at these addresses have lost their rows, so that no merge takes them unread."""
+        self._shadows.update(distinct(stored >> POSITION_BITS).tolist())
+
+    def see(self, number: int) -> None:
+        """Note that all of a segment is joined in, so that later merges can skip it."""
+        self._seen.add(number)
+
+    async def watch(self, numbers: I64) -> None:
+        self._states.update(zip(numbers.tolist(), (await self.target.states(numbers)).tolist(), strict=True))
+
+    def premises(self) -> Premises:
+        manifest = self.target.manifest
+        attaches = manifest.attaches if self.moves or self.rests_on_all_values else None
+        rows = manifest.rows if self.rests_on_all_rows else None
+        counts = {column: self.target.count(column) for column in self.rests_on_gaps}
+        return Premises(self._states, manifest.removals, list(self._absent), attaches, rows, counts)
+
+    async def so_far(self) -> Version:
+        """The target with the rows and values that are planned by now. Its schema is still the target's."""
+        return await self.ground.apply(await self._holdings()) if self._edits else self.ground
+
+    async def finish(self, action: str, origin: Pointer | None = None) -> Plan:
+        """The plan, or else the refusal. `origin` is the commit that the offer comes from."""
+        change = await self._holdings()
+        await self._count_columns(change)
+        await self._give_up_types()
+        self._settle_types(change)
+        if self.clashes:
+            others = await self.conflicts.refusal(self.engine, action) if self.conflicts.total else None
+            raise type_conflict(
+                action, self.clashes, self.attempt.branch(self.branch)[0].head, origin, others
+            )
+        if self.conflicts.total:
+            raise await self.conflicts.refusal(self.engine, action)
+        await self._check_counts(change, action)
+        await self._check_types(change, action)
+        change.changes_values = self.changes_values or any(
+            not edit.segment.claims_ids for edit in self._edits
+        )
+        change.shadows = list(self._shadows)
+        change.supersedes, change.reverts = bool(self.superseded), self.reverts
+        retyped = {
+            _producer_of(column) for column, type in change.types.items() if type or column in self.narrowed
+        }
+        effect = Effect((self.changed | retyped) - {NO_PRODUCER}, self.superseded)
+        self.attempt.intent.permit.require(self.is_protected, effect)
+        change.removes = self.revises_rows or self.spoils_plans or self.counts.removed > 0
+        return Plan(change, self.premises(), self.counts)
+
+    async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:
+        plan = await self.finish(action, origin)
+        named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
+        is_kept = not (origin or self.narrowed or self._restores_freely) and named <= _MOST_REPLAYED_SEGMENTS
+        is_bulk, change = self.ground is not self.target, plan.change
+        named += len(change.seen) + len(plan.premises.absent) + sum(map(len, change.masks.values())) // 256
+        if is_bulk or named > MOST_QUEUED_SEGMENTS:
+            head, after = self.attempt.branch(self.branch)[0].head, await self.ground.apply(change)
+            plan = await prepare(self.engine, self.fence, plan, head, after, origin if is_bulk else None)
+            is_kept = False
+        replay = Counts(self.counts.added, 0, self.counts.removed) if is_kept else None
+        for _ in range(MOST_DATES):
+            touches = await self.order.changes(self.written, self._absent)
+            about = (
+                self.written,
+                replay,
+                self.detached,
+                self.reverted,
+                self.order.guards(self.written),
+                touches,
+                self.restores_bases,
+            )
+            try:
+                commit = await propose(self.attempt, self.branch, self.fence, plan, source, *about)
+            except Stale:
+                if not await self.order.is_overtaken(self.written):
+                    raise
+                plan = await self._date_later(plan)
+            else:
+                self.order.landed(touches)
+                return commit
+        raise Stale
+
+    async def _date_later(self, plan: Plan) -> Plan:
+        columns, claims = {"date": pa.nulls(1)}, idle_claims(self.engine, self.attempt.intent.op_id)
+        staged = await self.stage(DATE_PRODUCER, columns, columns, claims, self.order.kind == "removal")
+        self.written[staged.number] = staged.segment
+        return replace(plan, change=replace(plan.change, seen=[*plan.change.seen, staged.number]))
+
+    async def _holdings(self) -> Change:
+        by_segment: dict[int, list[_Edit]] = {}
+        for edit in self._edits:
+            by_segment.setdefault(edit.number, []).append(edit)
+        change = Change(seen=list(self._seen - by_segment.keys()))
+        for number, edits in by_segment.items():
+            segment = edits[0].segment
+            count = segment.size
+            if len(edits) > 1 or edits[0].positions is not None:
+                held = await self.ground.held(number, segment.size)
+                for edit in edits:
+                    held[slice(None) if edit.positions is None else edit.positions] = edit.is_held
+                if 0 < (count := int(np.count_nonzero(held))) < segment.size:
+                    change.masks[number] = masks.encode(masks.cuts_of(held))
+            state = max(edit.flags for edit in edits) | SEEN * (number in self._seen)
+            if count:
+                state |= LIVE | MASKED * (count < segment.size) | count * (segment.producer is None)
+                state |= check_of(segment.object) << CHECK_SHIFT
+            change.states[number] = state
+            if len(change.states) % _SEGMENTS_A_STEP == 0:
+                await asyncio.sleep(0)
+        return change
+
+    async def _check_counts(self, change: Change, action: str) -> None:
+        """The counts must account for the change in the rows held, and in the values that the schema counts."""
+        before = await self.ground.listed_states(change.states)
+        rows = sum(state & ROWS for state in change.states.values()) - sum(state & ROWS for state in before)
+        rows += self.ground.manifest.rows - self.target.manifest.rows
+        keys = {column: more for column, more in change.counts.items() if is_key_column(column)}
+        counted = self.counts.added - self.counts.removed - self.replaced - self.hidden
+        most = self.target.manifest.rows + rows
+        if counted != rows + sum(keys.values()) or not all(
+            0 <= self.target.count(column) + more <= most for column, more in keys.items()
+        ):
+            raise HedgerowError(
+                f"{action} was not made, because of a fault in hedgerow: its {self.counts} do not account for "
+                f"a change of {rows} rows and {sum(keys.values())} values"
+            )
+
+    async def _check_types(self, change: Change, action: str) -> None:
+        """The schema must hold each value that was stored for this change and shows, or no read could give it."""
+        for number in self._stored.keys() & self.written.keys():
+            segment = self.written[number]
+            for key, stored in self._stored[number].items():
+                encoded = change.types.get(column := key_column(segment.producer or "", key))
+                type = decode_type(encoded) if encoded else self.target.type(column)
+                if not column_types.holds(type, stored) and await column_types.shows(
+                    self.engine, await self.so_far(), number, segment, key
+                ):
+                    raise HedgerowError(
+                        f"{action} was not made, because of a fault in hedgerow: it stores {stored} in {column!r}, "
+                        f"which is {type}"
+                    )
+
+    async def _count_columns(self, change: Change) -> None:
+        counts = Counter(self.gained)
+        counts.subtract(self.lost)
+        if not self.target.manifest.is_counted and any(not is_key_column(column) for column in self.lost):
+            change.recounts = True
+            counts.update(await self._count_row_columns())
+            counts.subtract(
+                {
+                    column: self.target.count(column)
+                    for column in self.target.types
+                    if not is_key_column(column)
+                }
+            )
+        change.counts = {column: count for column, count in counts.items() if count and column != "id"}
+
+    async def _count_row_columns(self) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        async for numbers, states in self.target.live():
+            rows = dict(
+                zip(
+                    numbers[states & ROWS != 0].tolist(),
+                    (states[states & ROWS != 0] & ROWS).tolist(),
+                    strict=True,
+                )
+            )
+            entries = await self.engine.segments.entries(list(rows))
+            columns = await map_limited(self.engine.segments.row_columns, entries.values())
+            for number, names in zip(entries, columns, strict=True):
+                counts.update(dict.fromkeys(names, rows[number]))
+        return counts
+
+    def _offered_types(self) -> dict[str, bytes]:
+        return {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
+
+    async def _give_up_types(self) -> None:
+        """Nulls keep a column in the type of values that are gone. Untyped ones, and a row's, refuse no merge."""
+        engine, target = self.engine, self.target
+        for column in target.widened(self._offered_types())[1] if self.source_id else ():
+            if target.count(column) <= self.lost[column]:
+                continue
+            after, offered, is_row = await self.so_far(), self.types[column], not is_key_column(column)
+            may_change = await column_types.may_change(engine, target, column)
+            needed = await column_types.needed(engine, after, column, offered) if may_change else None
+            if needed is not None:
+                self.narrow(column, needed)
+            elif is_row and await column_types.keeps_only_nulls(engine, target, after, column):
+                self.narrow(column, offered)
+            elif is_row and await column_types.brings_only_nulls(engine, target, after, column):
+                self.types[column] = pa.null()
+
+    def _settle_types(self, change: Change) -> None:
+        offered = self._offered_types()
+        change.types, clashes = self.target.widened(offered)
+        for column, encoded in change.types.items():
+            self.supersede(_producer_of(column), only_if=self.target.reads_otherwise({column: encoded}))
+        for column in (each for each in clashes if each not in self.narrowed):
+            # A merge brings no type that is only declared, so neither does such a type refuse one.
+            is_counted = self.target.manifest.is_counted or is_key_column(column)
+            keeps_none = self.target.count(column) + change.counts.get(column, 0) == self.gained[column]
+            if keeps_none and (self.lost[column] or (self.source_id and is_counted)):
+                change.types[column], change.retyped[column] = offered[column], self.target.count(column)
+                self.supersede(_producer_of(column))
+            else:
+                self.clashes[column] = self.target.type(column), self.types[column]
+        for column, type in self.narrowed.items():
+            count = self.target.count(column)
+            is_emptied = count and not count + change.counts.get(column, 0)
+            change.types[column] = b"" if type is None or is_emptied else encode_type(type)
+            change.retyped[column] = count
+
+
+def _producer_of(column: str) -> str:
+    return producer_and_key(column)[0] if is_key_column(column) else NO_PRODUCER
+
+
+async def propose(
+    attempt: Attempt,
+    branch: str,
+    fence: Fence,
+    plan: Plan,
+    source: Source | None,
+    written: Mapping[int, Segment] = {},
+    replay: Counts | None = None,
+    detached: Detached | None = None,
+    reverted: str = "",
+    guards: Mapping[str, int] = {},
+    touches: tuple[str, ...] = (),
+    restores_bases: bool = False,
+) -> Commit:
+    """Hand a plan, which the caller's permit allows, to the branch's queue."""
+    intent = attempt.intent
+    ref, revision = attempt.branch(branch)
+    time = clock = await attempt.engine.now()
+    if source:
+        time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
+    proposal = Proposal(
+        name=branch,
+        ref=ref,
+        revision=revision,
+        fence=fence,
+        op_id=intent.op_id,
+        request=intent.request,
+        author=intent.author,
+        message=intent.message,
+        time=time,
+        clock=clock,
+        plan=plan,
+        segments={number: segment.seal() for number, segment in written.items()},
+        replay=replay,
+        detached=detached,
+        reverted=reverted,
+        restores_bases=restores_bases,
+        token=intent.permit.token,
+        source_name=source.name if source else "",
+        source=source.commit if source else None,
+        merged=dict(source.lines) if source else {},
+        reserve_seconds=attempt.reserve_seconds,
+        lease=attempt.lease,
+        reign=attempt.reign,
+        # A plan that was not made on this branch rests on its premises alone.
+        guesses={**guards, **await attempt.confirmation(None if attempt.may_plan_on(branch) else branch)},
+        touches=touches,
+    )
+    if source:
+        attempt.engine.recall.share(branch)
+    if (commit := await attempt.engine.committer.land(proposal)) is None:
+        raise Stale
+    return commit

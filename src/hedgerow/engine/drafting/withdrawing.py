@@ -1,0 +1,91 @@
+"""Withdrawals that take no row, since it was gone already. Reverts and merges heed them as they do the others."""
+
+import numpy as np
+
+from hedgerow.engine.cells import lookup, withdrawals
+from hedgerow.engine.cells.withdrawals import LAST_UNMARKED_FORMAT, TAKEN_BACK
+from hedgerow.engine.core import Engine
+from hedgerow.engine.drafting import rows
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.drafting.revivals import Rows, ask_rows
+from hedgerow.engine.graph.version import Difference, Version
+from hedgerow.engine.rules import merge_rules
+from hedgerow.engine.rules.merge_rules import Policy
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask
+from hedgerow.format.segment import MAX_ROWS
+from hedgerow.format.states import LIVE, SEEN
+
+
+async def since(engine: Engine, claims: Claims, after: Rows, now: Rows) -> Mask:
+    """Which of the ids that a commit left with no row have been withdrawn since."""
+    found: Mask = ((after.found.rows | now.found.rows) == 0) & (now.found.revisions != 0)
+    if not await withdrawals.goes_back_to(engine, now.version, LAST_UNMARKED_FORMAT):
+        found &= after.found.revisions != now.found.revisions
+    if len(at := np.flatnonzero(found)):
+        found[at] = await ask_rows(
+            engine, claims, lambda one, other, _: merge_rules.is_withdrawn_since(one, other), now, after, at
+        )
+    return found
+
+
+async def revert(draft: Draft, claims: Claims, before: Version, after: Version) -> tuple[I64, I64]:
+    """For those of these ids that had no row before a commit or after it, undo what it withdrew or freed.
+
+    Returns the rows that were given to freed ids since, and the revisions that had withdrawn those.
+    """
+    engine, versions = draft.engine, (before, after, draft.target)
+    matches = await lookup.probe_live(engine, claims, *versions)
+    old, new, now = [await lookup.find(version, matches, len(claims.keys)) for version in versions]
+    if not len(at := np.flatnonzero(((old.rows | new.rows) == 0) & (now.revisions != 0))):
+        return at, at
+    claims, old, new, now = claims.take(at), old.take(at), new.take(at), now.take(at)
+    were, became = [
+        await withdrawals.read_rows(engine, version, found, claims)
+        for version, found in ((before, old), (after, new))
+    ]
+    is_freed, _ = await withdrawals.beyond(were, became, len(at))
+    is_withdrawn, made = await withdrawals.beyond(became, were, len(at))
+    again = is_freed & ~is_withdrawn
+    policies: dict[Policy, Mask] = {"withdraw": again, "unwithdraw": is_withdrawn & ~is_freed}
+    matches = await lookup.probe_live(engine, claims, draft.target)
+    for policy, mask in policies.items():
+        if len(which := np.flatnonzero(mask & (now.rows == 0))):
+            await rows.join(draft, rows.Offer(claims, new, cells=made), policy, matches, which)
+    shown = again & (now.rows != 0)
+    return now.rows[shown], old.revisions[shown]
+
+
+async def revert_old_notes(draft: Draft, before: Version, after: Version) -> None:
+    """Format 4 noted such withdrawals beside their cells, and a revert turns its notes off or on."""
+    notes = await _old_notes(draft.engine, after, await after.beyond(before))
+    was_off, is_off = TAKEN_BACK.on(before), TAKEN_BACK.on(after)
+    for name in sorted({*map(str, notes)} | (was_off ^ is_off)):
+        turned = TAKEN_BACK.turned(draft.target, name, name in was_off or int(name) in notes)
+        draft.reverts |= turned
+        draft.supersede(only_if=turned)
+
+
+async def merge_old_notes(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
+    """Rule on the ids that the source's notes name, unless the merge brings their revisions and so has done that."""
+    engine = draft.engine
+    draft.reverts |= TAKEN_BACK.notes(TAKEN_BACK.later(source, draft.target))
+    if not (notes := await _old_notes(engine, source, difference)):
+        return
+    entries = await engine.segments.entries(notes)
+    named = Claims.of_all([await engine.segments.claims(each) for each in entries.values()])
+    _, firsts = np.unique(np.stack([named.keys, named.details]), axis=1, return_index=True)
+    for start in range(0, len(firsts), MAX_ROWS):
+        claims = named.take(firsts[start : start + MAX_ROWS])
+        matches = await lookup.probe_live(engine, claims, source, draft.target)
+        theirs = await lookup.find(source, matches, len(claims.keys))
+        is_old = await draft.target.states(theirs.revisions >> POSITION_BITS) & SEEN != 0
+        at = np.flatnonzero(is_old & (theirs.rows == 0) & (theirs.revisions != 0))
+        await rows.join(draft, rows.Offer(claims, theirs, source=source), policy, matches, at)
+
+
+async def _old_notes(engine: Engine, version: Version, difference: Difference) -> list[int]:
+    """Those that only this side of a difference has had."""
+    numbers, ours, _ = difference.take((difference.theirs & SEEN == 0) & (difference.ours & LIVE == 0))
+    if len(numbers) and await withdrawals.goes_back_to(engine, version, LAST_UNMARKED_FORMAT):
+        return await withdrawals.old_notes(engine, numbers, ours)
+    return []

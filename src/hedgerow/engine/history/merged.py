@@ -1,0 +1,230 @@
+"""What counts as merged: a branch whose head is in the history of a living branch that is not a fork of it.
+
+The proof is a path of merge records from the head to that *holder*. Each step leads to a later commit, so no branches
+can vouch for each other in a ring. A delete is guarded by its holder's still being there, so none can in a race either.
+
+A deleted line leaves its merge record inside an `Ended`. The usual job leaves none: nobody merged into it, and it was
+merged into its *origin*, the line that it forked from. So that is where the path goes from a line without an `Ended`.
+
+A deleted line may also have left forks, which no record names. So where the paths end in one, `holdings` decides.
+"""
+
+from contextlib import aclosing
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from hedgerow.engine.core import Engine
+from hedgerow.engine.history import lineage
+from hedgerow.engine.history.holdings import holdings
+from hedgerow.engine.landing import merge_records
+from hedgerow.engine.landing.batch import MAX_FORKS
+from hedgerow.engine.operations import directory
+from hedgerow.engine.operations.operation import Attempt
+from hedgerow.format import records
+from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in
+from hedgerow.format.states import LIVE, SEEN
+from hedgerow.storage.objects import Lost
+
+_OUTER_ORIGINS = 16
+_MAX_LINES_READ = 256
+_ANY_DEPTH = 1 << 62
+
+
+async def lines_taken(engine: Engine, source_id: Pointer, into: Ref) -> list[tuple[str, int]]:
+    """What a merge records: the source's line, and those behind it that the target did not come from."""
+    source, target = await engine.commits.get(source_id), await engine.commits.get(into.head)
+    inherited = {**await _depths_behind(engine, into.head), target.line: target.depth}
+    behind = (await _depths_behind(engine, source_id)).items()
+    own = [(source.line, source.depth)] if source.line != into.line else []
+    return own + [(line, depth) for line, depth in behind if inherited.get(line, -1) < depth]
+
+
+async def _depths_behind(engine: Engine, commit_id: Pointer) -> dict[str, int]:
+    """How far a commit's history holds each of the nearest lines that it descends from, back to a subset."""
+    depths = dict((await engine.commits.get(commit_id)).taken)
+    async with aclosing(lineage.landmarks(engine, commit_id)) as landmarks:
+        async for commit in landmarks:
+            depths |= {line: max(depth, depths.get(line, 0)) for line, depth in commit.forks.items()}
+            if len(commit.forks) < MAX_FORKS or len(depths) >= _MAX_LINES_READ:
+                break
+    return depths
+
+
+def origins_after(source: Ref) -> tuple[str, ...]:
+    """The `origins` of a ref that is made from this one. Of a long descent, both ends are kept."""
+    lines = (*source.origins, source.line) if source.kind == "branch" else source.origins
+    return lines[:_OUTER_ORIGINS] + lines[_OUTER_ORIGINS:][-_OUTER_ORIGINS:]
+
+
+class Ending(NamedTuple):
+    """What goes with the delete of a branch, in the same transaction."""
+
+    is_merged: bool
+    guards: dict[str, int]
+    changes: dict[str, bytes | None]
+
+
+def is_untouched(ref: Ref, head: StoredCommit) -> bool:
+    return head.line != ref.line or head.depth == 0
+
+
+async def is_merged(engine: Engine, ref: Ref) -> bool:
+    head = await engine.commits.get(ref.head)
+    return head.depth == 0 or await _Search(engine, ref, head).holder() is not None
+
+
+async def ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
+    try:
+        return await _ending(attempt, ref, force)
+    except Lost:
+        if not force:
+            raise
+    # It counts as unheld. Its depth is unknown, so it vouches only for merges at a known one.
+    record_key = records.MERGED + ref.line
+    (record,) = await attempt.engine.refs.get(record_key)
+    holders = merge_records.joined(ref.merged, merge_records.stored(record))
+    changes = {
+        record_key: None,
+        records.UNHELD + ref.line: encode(datetime.now(UTC)),
+        records.DROPPED + ref.line: encode(Ended(_ANY_DEPTH, holders)),
+    }
+    return Ending(False, {record_key: record.revision if record else 0}, changes)
+
+
+async def _ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
+    engine, record_key = attempt.engine, records.MERGED + ref.line
+    head = await engine.commits.get(ref.head)
+    changes: dict[str, bytes | None] = {record_key: None}
+    if head.depth == 0:
+        return Ending(True, {}, changes)
+    origin = _origin(head)
+    # Within one epoch, the record of the origin's end cannot have left for the archive, so a guard sees it.
+    if not (ref.shared or attempt.is_retry) and engine.merged.get((ref.line, ref.head)) == attempt.fence:
+        return Ending(True, {records.DROPPED + origin: 0}, changes)
+    search = _Search(engine, ref, head)
+    holder = await (search.recorded_holder() if force else search.holder())
+    guards = holder.guard() if holder else {}
+    if holder is None:
+        changes[records.UNHELD + ref.line] = encode(datetime.now(UTC))
+    if head.line == ref.line:
+        own = search.lines[ref.line]
+        guards[record_key] = own.record_revision  # A merge that landed meanwhile would lose its merge record.
+        if ref.shared or holder is None or holder.line != origin or len(own.holders) > 1:
+            changes[records.DROPPED + ref.line] = encode(Ended(head.depth, own.holders))
+    return Ending(holder is not None, guards, changes)
+
+
+def late_ending(holders: Holders) -> Ended:
+    """For a line that ended with no record, and has gained these holders since. Its origin holds all of it too."""
+    return Ended(0, {merge_records.UNKNOWN: (_ANY_DEPTH, 0), **holders})
+
+
+@dataclass
+class _Line:
+    line: str
+    ref: Ref | None
+    """None if the branch was deleted."""
+    revision: int
+    holders: Holders
+    record_revision: int
+
+    def guard(self) -> dict[str, int]:
+        """That the branch is still there. A trunk's ref changes all the time, but its delete always leaves a record."""
+        if self.ref and self.ref.shared:
+            return {records.DROPPED + self.line: 0}
+        return {records.REF + name_of(self.line): self.revision}
+
+
+class _Step(NamedTuple):
+    """The head is in the history of this line, from this depth on, or else from some depth."""
+
+    line: str
+    depth: int | None
+    is_guess: bool = False
+    """Format 1 did not record holders, so a path through an origin counts only if the holder has the content."""
+
+
+@dataclass
+class _Search:
+    engine: Engine
+    ref: Ref
+    head: StoredCommit
+    lines: dict[str, _Line] = field(default_factory=dict)
+    steps: list[_Step] = field(default_factory=list)
+
+    async def holder(self) -> _Line | None:
+        if holder := await self.recorded_holder():
+            return holder
+        if all(
+            not step.is_guess and step.line in self.lines and self.lines[step.line].ref for step in self.steps
+        ):
+            return None
+        depths = [(step.line, step.depth) for step in self.steps if step.depth and not step.is_guess]
+        for other in (await holdings(self.engine)).branches(depths):
+            if await self._counts(other, _Step(other.line, None)):
+                await self._read(other.line)
+                if self.lines[other.line].ref:
+                    return self.lines[other.line]
+        return None
+
+    async def recorded_holder(self) -> _Line | None:
+        await self._read(self.head.line, _origin(self.head))
+        steps = self.steps = [_Step(self.head.line, self.head.depth)]
+        for step in steps:
+            if step.line not in self.lines:
+                if len(self.lines) >= _MAX_LINES_READ:
+                    break
+                await self._read(step.line)
+            line = self.lines[step.line]
+            if line.ref and await self._counts(line.ref, step):
+                return line
+            steps += [onward for onward in await self._onward(line, step) if onward not in steps]
+        return None
+
+    async def _counts(self, other: Ref, step: _Step) -> bool:
+        if self.ref.line in (other.line, *other.origins):
+            return False
+        commits = self.engine.commits
+        if await lineage.comes_from(self.engine, other.head, self.ref.line):  # It was made from a commit id.
+            return False
+        if not step.is_guess:
+            return True
+        beyond = await (await commits.version(self.ref.head)).beyond(await commits.version(other.head))
+        return bool((beyond.theirs[beyond.ours & LIVE != 0] & SEEN).all())
+
+    async def _onward(self, line: _Line, step: _Step) -> list[_Step]:
+        holders, depth = line.holders, step.depth
+        guess = [_Step(_origin(self.head), None, True)] if step.line == self.head.line else []
+        if line.ref is None:
+            (stored,) = await self.engine.read_settled([records.DROPPED + step.line])
+            ended = decode(stored, type=Ended | int) if stored else None
+            if isinstance(ended, Ended):
+                holders, depth = merge_records.joined(ended.holders, holders), depth or ended.depth
+            else:
+                holders = merge_records.joined(self.head.depth if ended is None else ended, holders)
+        steps = []
+        for holder, (reached, at, *_) in holders.items():
+            if depth and reached >= depth:
+                steps += guess if holder == merge_records.UNKNOWN else [_Step(holder, at, step.is_guess)]
+        return [each for each in steps if each.line]
+
+    async def _read(self, line: str, *likely: str) -> None:
+        """A ref and its merge record are read at one instant, since parking moves the merge record into the ref."""
+        lines = [each for each in (line, *likely) if each]
+        names = list(dict.fromkeys(map(name_of, lines)))
+        _, entries, found, _ = await directory.read(
+            self.engine, names, [records.MERGED + each for each in lines]
+        )
+        for each, record in zip(lines, found, strict=True):
+            entry = entries[name_of(each)]
+            ref = living if (living := ref_in(entry)) and living.line == each else None
+            holders = merge_records.joined(ref.merged if ref else {}, merge_records.stored(record))
+            revisions = entry.revision if entry else 0, record.revision if record else 0
+            self.lines[each] = _Line(each, ref, revisions[0], holders, revisions[1])
+
+
+def _origin(commit: StoredCommit) -> str:
+    """The line from which the commit's own forked, or nothing."""
+    return max(commit.forks, key=commit.forks.__getitem__, default="")

@@ -1,0 +1,1 @@
+"""Planning a merge. Start at `merges`."""

@@ -1,0 +1,1 @@
+"""Large payloads, which are stored apart from their rows. Start at `uploads`, then `parts`."""

@@ -1,0 +1,145 @@
+"""An import promises its audio, also for rows that the branch has already. Those name their parts for good.
+
+So a part that has lost every copy is made again, bit for bit, from the chunks that the import brought.
+The index says which chunks it had, unless it was lost before the index came by. Then only the rows that name it do.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow.engine.cells import lookup
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data import layouts
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.payloads import parts
+from hedgerow.engine.payloads.parts import PARTS_AT_ONCE, Held, Unsound
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.format import payloads
+from hedgerow.format.claims import POSITION_BITS, Claims, distinct
+from hedgerow.format.payloads import APART, KEY_BYTES
+from hedgerow.format.segment import Segment
+from hedgerow.storage import naming
+from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.objects import Bytes, Span, epoch_of
+from hedgerow.storage.securing import secure
+from hedgerow.util.tasks import map_limited, offload
+
+_ROWS_AN_ID = 8
+"""Of the rows that have the ids of an import on any branch, it reads this many times as many, the newest."""
+
+
+class Offer(NamedTuple):
+    """The large payloads of an import, once the store has sound copies of them."""
+
+    claims: Claims
+    keys: Mapping[int, bytes]
+    """By index in `claims`."""
+    chunks: Mapping[bytes, Sequence[bytes]]
+    """The keys of each one's chunks."""
+    held: Mapping[bytes, Held]
+
+
+async def rebuild(engine: Engine, part: Unsound, held: Mapping[bytes, Held]) -> None:
+    """Make again a part that the index has."""
+    positions, offsets = sorted(part.keys), []
+    with suppress(Unavailable):
+        addresses = np.array(positions, np.int64) | part.number << POSITION_BITS
+        offsets = (await engine.segments.take(addresses, {"offset": pa.uint32()}))["offset"].to_pylist()
+    await _rebuild(engine, part.entry, [part.keys[at] for at in positions], offsets, held)
+
+
+async def vouch_for_rows(engine: Engine, target: Version, offer: Offer, *, is_new: bool) -> None:
+    """Refuse if a row has the payload that is offered for it, and that is lost and cannot be made again.
+
+    If some of the audio `is_new` to the index, it may be that of a lost part, which other branches and pins name.
+    """
+    offered, claims = list(offer.keys.values()), offer.claims.take(np.array(list(offer.keys), np.int64))
+    rows = (await lookup.find(target, await lookup.probe_live(engine, claims, target), len(offered))).rows
+    known, present = {held.number for held in offer.held.values()}, np.flatnonzero(rows)
+    named: dict[str, str] = {}
+    same: list[bytes] = []
+    async for group, stored in layouts.read(engine.segments, rows[present], ["id", APART]):
+        aparts = stored[APART].to_pylist() if APART in stored else []
+        for at, id, apart in zip(present[group].tolist(), stored["id"].to_pylist(), aparts, strict=False):
+            if apart and apart.startswith(offered[at]):
+                same.append(apart)
+                named |= {
+                    name.hex(): id for number, name, *_ in payloads.places(apart) if number not in known
+                }
+    lost = await secure(engine.objects, named)
+    if lost or is_new:
+        with suppress(Unavailable):  # Those rows may be lost or collected, and the import does not need them.
+            same += await _of_any_branch(engine, claims, known)
+        await _rebuild_named(engine, same, offer, known)
+    for name, copies in (await secure(engine.objects, lost)).items():
+        where = f"the stored audio of {named[name]!r}, in object {name},"
+        if copies.unreachable:
+            raise Unavailable(f"{where} cannot be reached")
+        raise InvalidInput(
+            f"{where} is lost or damaged, and this import has too little to rebuild that object. "
+            "Import at once all the clips that were stored with it, unless 0.5.0 stored them. Or remove the row and "
+            "import it with restore=True"
+        )
+
+
+async def _of_any_branch(engine: Engine, claims: Claims, known: set[int]) -> list[bytes]:
+    """The keys and places of rows with these ids, in segments that name parts other than the `known`."""
+    if (matches := await engine.index.matches(claims, max(known))) is None:
+        return []
+    addresses = distinct(matches.spread().addresses)[-_ROWS_AN_ID * len(claims.keys) :]
+    entries = await engine.log.get(distinct(addresses >> POSITION_BITS).tolist())
+    naming_others = [number for number, entry in entries.items() if not known.issuperset(entry.parts)]
+    addresses = addresses[np.isin(addresses >> POSITION_BITS, naming_others)]
+    return list((await engine.segments.take(addresses, {APART: pa.binary()}))[APART].drop_null().to_pylist())
+
+
+async def _rebuild_named(engine: Engine, aparts: Iterable[bytes], offer: Offer, known: set[int]) -> None:
+    """Make again the lost parts in which rows with these keys and places have audio that is offered."""
+    contents: dict[int, dict[int, bytes]] = {}
+    for apart in aparts:
+        chunks = offer.chunks.get(apart[:KEY_BYTES], ())
+        for key, (number, _, offset, *_) in zip(chunks, payloads.places(apart), strict=False):
+            contents.setdefault(number, {})[offset] = key
+    entries = await parts.usable(engine, contents.keys() - known)
+    lost = await secure(engine.objects, {entry.object for entry in entries.values()})
+
+    async def make(number: int) -> None:
+        offsets = sorted(contents[number])
+        await _rebuild(engine, entries[number], [contents[number][at] for at in offsets], offsets, offer.held)
+
+    await map_limited(make, [number for number in entries if entries[number].object in lost], PARTS_AT_ONCE)
+
+
+async def _rebuild(
+    engine: Engine, entry: Segment, keys: Sequence[bytes], offsets: Sequence[int], held: Mapping[bytes, Held]
+) -> None:
+    """It takes all of the part's chunks in order, or their offsets and a copy that is damaged only within them."""
+    loaded = [memoryview(chunk.as_buffer()).cast("B") for chunk in await parts.load(engine, keys, held)]
+    size_bytes, data = entry.header_offset + entry.header_length, None
+    if entry.nonce and len(keys) == entry.size:
+        chunks = dict(zip(keys, loaded, strict=True))
+        described = engine, epoch_of(entry.object), entry.token, chunks, entry.nonce
+        encoded, _ = await offload(size_bytes, parts.encode, *described)
+        data = await offload(size_bytes, naming.completed, entry.object, encoded.data[:size_bytes])
+    if data is None and offsets:
+        patches = dict(zip(offsets, loaded, strict=True))
+        if patched := await _patched(engine, entry.object, patches, size_bytes):
+            data = await offload(size_bytes, naming.completed, entry.object, patched)
+    if data:
+        with putting_cold():
+            await engine.objects.put(entry.object, data)
+
+
+async def _patched(
+    engine: Engine, name: str, chunks: Mapping[int, Bytes], size_bytes: int
+) -> bytearray | None:
+    with suppress(Unavailable):  # `vouch_for_rows` refuses the import, if it needs this part.
+        data = bytearray(await engine.objects.get(name, Span(0, size_bytes, lambda _: True)))
+        for offset, chunk in chunks.items():
+            data[offset : offset + len(chunk)] = chunk
+        return data
+    return None

@@ -1,0 +1,1 @@
+"""Planning a removal, a detach or a revert. Start at `undo`."""

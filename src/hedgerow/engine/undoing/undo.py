@@ -1,0 +1,300 @@
+"""Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
+
+from collections.abc import Sequence
+from itertools import combinations, starmap
+from typing import Literal
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from hedgerow import values
+from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import lookup, namesakes, row_revisions, value_revisions
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.value_revisions import Revisions
+from hedgerow.engine.drafting import column_types, extensions, keys, measures, moves, rows, withdrawing
+from hedgerow.engine.drafting.conflicts import Clash
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.drafting.revivals import Rows
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.notes import detach_notes, old_undos, reverted
+from hedgerow.engine.operations.intake import Intake
+from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.rules.rulings import are_equal
+from hedgerow.engine.undoing import whole_commits
+from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
+from hedgerow.format.detaches import MOST_RANGES, Detached
+from hedgerow.format.records import ROW_PRODUCER
+from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
+from hedgerow.util.tasks import map_limited
+
+_SEGMENTS_AT_ONCE = 4
+
+
+async def remove(attempt: Attempt, branch: str, intake: Intake, withdraws: bool = True) -> Commit:
+    draft = await Draft.begin(attempt, branch)
+    ids = intake.table["id"]
+    for start in range(0, len(ids), MAX_ROWS):
+        claims = intake.claims.take(slice(start, start + MAX_ROWS))
+        matches, count = await lookup.probe(draft.engine, draft.target, claims), len(claims.keys)
+        ours = await lookup.find(draft.target, matches, count)
+        lookup.require(ids[start:], ours.rows | ours.revisions)
+        offer = rows.Offer(claims, Found(*np.zeros((2, count), np.int64)))
+        await rows.join(draft, offer, "withdraw" if withdraws else "undo", matches)
+    await moves.count(draft)
+    return await draft.land(f"the removal from {branch!r}")
+
+
+async def detach(
+    attempt: Attempt, branch: str, producer: str, names: Sequence[str] | None, intake: Intake | None
+) -> Commit:
+    """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show."""
+    draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    if not (known := draft.target.keys_by_producer().get(producer)):
+        raise NotFound(f"no sample has a key of the producer {producer!r}")
+    for key in set(names or ()) - set(known):
+        raise NotFound(f"there is no column {key_column(producer, key)!r}")
+    wanted = known if names is None else sorted(set(names))
+    if intake:
+        addresses = await _anchors_of(draft, intake)
+    else:
+        addresses = await _anchors_with(draft, producer, wanted)
+    draft.rests_on_all_values = not intake or names is None
+    are_whole = np.zeros(len(addresses), bool)
+
+    async def detach_from(start: int) -> None:
+        where = addresses[start : start + MAX_ROWS]
+        ours = await lookup.find_values(engine, draft.target, producer, wanted, where)
+        offered = {key: stored != 0 for key, stored in ours.items()}
+        nothing = dict.fromkeys(wanted, Revisions.first(pa.nulls(len(where)), present=False))
+        are_whole[start : start + MAX_ROWS] = whole = np.logical_and.reduce(list(offered.values()))
+        draft.rests_on_all_values |= not whole.all()
+        sight = moves.sight(draft, where, await draft.target.holds(where), np.zeros(len(where), bool))
+        await keys.join(draft, keys.Offer(producer, where, nothing, offered, sight), ours, "undo")
+
+    await map_limited(detach_from, range(0, len(addresses) if wanted else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
+    for column in () if intake else (key_column(producer, key) for key in wanted):
+        if draft.target.type(column) is not None and not draft.target.count(column):  # It was only declared.
+            draft.narrow(column, None)
+    # Where many ids are named, their revisions speak for those that had every key.
+    named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
+    detach_notes.note_detach(draft, Detached.of(producer, names, named if intake else None))
+    return await draft.land(f"the detach from {branch!r}")
+
+
+async def _anchors_of(draft: Draft, intake: Intake) -> I64:
+    """Those of every payload that these ids have or had, in order."""
+    matches = await lookup.probe(draft.engine, draft.target, intake.claims)
+    found = await lookup.find(draft.target, matches, len(intake.table))
+    lookup.require(intake.table["id"], found.rows | found.revisions)
+    revised = await row_revisions.anchors_of(
+        draft.engine.segments, found.take(np.flatnonzero(found.revisions))
+    )
+    others = np.array([row for anchors in revised for row in anchors.values()], np.int64)
+    return np.sort(np.append(found.rows[found.revisions == 0], others))
+
+
+async def _anchors_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
+    """The anchors that a live segment gives one of these keys."""
+    segments, found = draft.engine.segments, [np.zeros(0, np.int64)]
+
+    async def claimed(segment: Segment) -> I64:
+        return claimed_addresses(producer, await segments.claims(segment))
+
+    async for numbers, _ in draft.target.live():
+        kinds = await segments.kinds.get(numbers)
+        described = {number: segments.kind(number) for number in distinct(kinds).tolist()}
+        wanted = [
+            n
+            for n, kind in described.items()
+            if kind.producer == producer and not kind.keys.isdisjoint(names)
+        ]
+        found += await map_limited(
+            claimed, (await segments.entries(numbers[np.isin(kinds, wanted)].tolist())).values()
+        )
+    addresses = distinct(np.concatenate(found))
+    is_anchor = await draft.target.holds(addresses)
+    others = np.flatnonzero(~is_anchor)
+    for start in range(0, len(others), MAX_ROWS):
+        at = others[start : start + MAX_ROWS]
+        is_anchor[at] = (
+            await row_revisions.translate(draft.engine, addresses[at], draft.target, draft.target) != 0
+        )
+    return addresses[is_anchor]
+
+
+async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
+    commits, commit_id = attempt.engine.commits, await attempt.resolve(commit)
+    undone = await commits.get(commit_id)
+    if not undone.parents:
+        raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
+    if (await commits.describe(commit_id)).is_subset:
+        raise InvalidInput(
+            f"the commit {commit_id} is a subset, and removed nothing: branch from its source for all the rows"
+        )
+    intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
+    draft = await Draft.begin(replace(attempt, intent=intent), branch)
+    before, after = await commits.version(undone.parents[0]), await commits.version(commit_id)
+    await _Revert(draft, before, after).plan()
+    draft.reverted = commit_id
+    reverted.note_revert(draft, commit_id, undone, before, after)
+    old_undos.note_revert(draft, before, after)
+    await withdrawing.revert_old_notes(draft, before, after)
+    return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
+
+
+class _Revert:
+    """Each cell that the commit changed gets its content from `before` again, if it still has that of `after`."""
+
+    def __init__(self, draft: Draft, before: Version, after: Version) -> None:
+        self._draft = draft
+        self._engine = draft.engine
+        self._before = before
+        self._after = after
+
+    async def plan(self) -> None:
+        draft, before, after = self._draft, self._before, self._after
+        came, left = await self._gained(after, before), await self._gained(before, after)
+        await whole_commits.require(self._engine, draft.target, before, after, came)
+        restored = [np.zeros(0, np.int64)]
+        for gained, is_new in (came, True), (left, False):
+            found = [addresses_of(number, s)[at] for number, s, at in gained if s.producer is None]
+            addresses = np.concatenate([np.zeros(0, np.int64), *found])
+            for start in range(0, len(addresses), MAX_ROWS):
+                restored.append(await self._revert_rows(addresses[start : start + MAX_ROWS], is_new))
+        for _, segment, at in (each for each in came if each[1].producer == ROW_PRODUCER):
+            claims = (await self._engine.segments.claims(segment)).take(at)
+            shown, revisions = await withdrawing.revert(draft, claims, before, after)
+            self._refuse_rows(shown, shown, revisions, "changed")
+        await moves.carry(draft)
+        now, offered = await draft.so_far(), np.concatenate(restored)
+        # The commit need not be in this branch's history, so nothing else may keep the rows that return.
+        returned = offered[await now.holds(offered)]
+        draft.written |= await self._engine.segments.entries(distinct(returned >> POSITION_BITS).tolist())
+        of_values = [each for each in came if not each[1].claims_ids]
+        await map_limited(lambda each: self._revert_values(now, *each), of_values, _SEGMENTS_AT_ONCE)
+        await moves.count(draft)
+        extensions.of_revert(draft, before)
+        if not (draft.conflicts.total or draft.clashes):
+            await self._revert_types()
+
+    async def _revert_types(self) -> None:
+        """A column that still has the type that the commit gave it gets the earlier one, as far as its values allow."""
+        draft, before, after = self._draft, self._before, self._after
+        for column in sorted({*before.types, *after.types} - {"id"}):
+            old, given = before.type(column), after.type(column)
+            if old == given or draft.target.type(column) != given:
+                continue
+            if given is None:
+                if not before.count(column):
+                    draft.take_type(column, old)
+            elif old is None and draft.target.count(column) + draft.gained[column] == draft.lost[column]:
+                if draft.target.manifest.is_counted or is_key_column(column):
+                    draft.narrow(column, None)
+            else:
+                least = pa.null() if old is None else old
+                type = await column_types.needed(self._engine, await draft.so_far(), column, least)
+                if type not in (None, given) and values.unify(type, given) in (None, given):
+                    draft.narrow(column, type)
+
+    async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
+        """The segments with positions that only `ours` holds."""
+        entries = await self._engine.segments.entries((await ours.beyond(theirs)).live().tolist())
+        return [
+            (n, s, await ours.held(n, s.size) & ~await theirs.held(n, s.size))
+            for n, s in sorted(entries.items())
+        ]
+
+    async def _revert_rows(self, addresses: I64, is_new: bool) -> I64:
+        """Returns the earlier rows that it offers to the branch."""
+        draft, engine = self._draft, self._engine
+        claims, found = await lookup.find_again(engine, addresses, self._before, self._after, draft.target)
+        before, after, now = (each.rows for each in found)
+        if not is_new:  # A row that has a successor is reverted with that.
+            since = await withdrawing.since(
+                engine, claims, Rows(self._after, found[1]), Rows(draft.target, found[2])
+            )
+            self._refuse_rows(addresses[since], found[2].revisions[since], before[since], "withdrawn since")
+            gone = np.flatnonzero((after == 0) & ~since)
+            claims = claims.take(gone)
+            addresses, before, after, now = (a[gone] for a in (addresses, before, after, now))
+        is_same = now == after  # Most rows are as the commit left them, and need not be read here.
+        names = [
+            (await row_revisions.names_at(engine.segments, side * ~is_same))[0]
+            for side in (before, after, now)
+        ]
+        undone, refused = _sort_out(*starmap(are_equal, combinations(names, 2)))
+        undone |= is_same
+        self._refuse_rows(addresses[refused], now[refused], before[refused], "changed")
+        offer = rows.Offer(claims, Found(before, np.zeros_like(before)), shown_in=self._before)
+        matches = await lookup.probe(
+            engine, max(self._after, draft.target, key=lambda v: v.manifest.last), claims
+        )
+        await rows.join(draft, offer, "undo", matches, np.flatnonzero(undone))
+        offered: I64 = before[undone & (before != 0) & (before != now)]
+        return offered
+
+    def _refuse_rows(
+        self, rows: I64, ours: I64, theirs: I64, cause: Literal["changed", "withdrawn since"]
+    ) -> None:
+        listed = slice(self._draft.conflicts.room)
+        nothing = pa.nulls(len(rows[listed]))
+        clash = Clash(None, None, rows[listed], nothing, nothing, ours[listed], theirs[listed], cause)
+        self._draft.conflicts.add(len(rows), clash)
+
+    async def _revert_values(self, now: Version, number: int, segment: Segment, gained: Mask) -> None:
+        draft, engine, producer = self._draft, self._engine, segment.producer
+        assert producer
+        changed = claimed_addresses(producer, await engine.segments.claims(segment))[gained]
+        earlier, anchors = [
+            await row_revisions.translate(engine, changed, self._after, v) for v in (self._before, now)
+        ]
+        at = np.flatnonzero(anchors)
+        stored, anchors = addresses_of(number, segment)[gained][at], anchors[at]
+        sight = moves.sight(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
+        before, after, ours = [
+            await lookup.find_values(engine, version, producer, segment.keys, where, with_removals=True)
+            for version, where in ((self._before, earlier[at]), (self._after, changed[at]), (now, anchors))
+        ]
+        for key in segment.keys:
+            sides = [
+                namesakes.Stored(side[key], await value_revisions.names_at(engine.segments, key, side[key]))
+                for side in (before, after, ours)
+            ]
+            same = [await namesakes.are_same(engine.segments, key, *pair) for pair in combinations(sides, 2)]
+            stay = await measures.stay(engine, producer, key, stored * (earlier[at] == 0))
+            undone, refused = (mask & (after[key] == stored) & ~stay for mask in _sort_out(*same))
+            await self._refuse(producer, key, anchors, ours[key], before[key], refused)
+            renews = same[0] & (after[key] == stored)  # The commit may have changed only the value's basis.
+            was, became, is_now = [
+                await value_revisions.bases_at(engine.segments, key, side[key] * renews)
+                for side in (before, after, ours)
+            ]
+            renews &= same[2] & (was != became) & (became == is_now)
+            which = np.flatnonzero(undone | renews)
+            async for group, found in value_revisions.read(engine.segments, [key], before[key][which]):
+                old, own = found[key], which[group]
+                restored = Revisions.first(old.values)._replace(present=old.present, bases=old.bases)
+                draft.restores_bases |= bool(old.bases.any())
+                offer = keys.Offer(
+                    producer, anchors[own], {key: restored}, sight=sight.take(own), renews={key: renews[own]}
+                )
+                await keys.join(draft, offer, {key: ours[key][own]}, "undo")
+
+    async def _refuse(
+        self, producer: str, key: str, anchors: I64, ours: I64, theirs: I64, refused: Mask
+    ) -> None:
+        segments, conflicts, at = self._engine.segments, self._draft.conflicts, np.flatnonzero(refused)
+        async for group, here, there in value_revisions.read_pairs(segments, key, ours[at], theirs[at]):
+            sides = anchors[at[group]], here.values, there.values, here.origins(), there.origins()
+            listed = (each[: conflicts.room] for each in sides)
+            conflicts.add(len(group), Clash._make((producer, key, *listed, "changed")))
+
+
+def _sort_out(is_unchanged: Mask, is_as_before: Mask, is_as_after: Mask) -> tuple[Mask, Mask]:
+    """From which of three contents are equal: which cells a revert sets, and which have changed again since."""
+    is_changed, is_known = ~is_unchanged, is_as_before | is_as_after
+    return is_changed & is_known, is_changed & ~is_known

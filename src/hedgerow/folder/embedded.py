@@ -1,0 +1,166 @@
+"""The embedded store: the engine over a folder, on an event loop in a thread of the caller's process."""
+
+import asyncio
+import os
+import threading
+import weakref
+from collections.abc import Coroutine
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from typing import Any, TypeVar
+
+import pyarrow as pa
+
+import hedgerow.service.handlers  # noqa: F401
+from hedgerow.api.request import Request
+from hedgerow.backup.protocol import BeginRestore
+from hedgerow.engine.incarnation import Replaced
+from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.folder import ballast
+from hedgerow.folder.opening import OpenFolder
+from hedgerow.folder.watch import LOOK_SECONDS, Watch
+from hedgerow.service.errands import serve_with_help
+from hedgerow.service.messages import (
+    AcceptRefs,
+    BarTries,
+    Check,
+    Collect,
+    DeleteBranch,
+    DeleteBranches,
+    Operation,
+)
+from hedgerow.service.uploads import HoldUpload, PutPart
+from hedgerow.storage.mounts import may_write
+from hedgerow.util.tasks import abandon, spawn
+from hedgerow.util.threads import Pool
+
+T = TypeVar("T")
+
+KEPT_OPEN = 2
+"""Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
+_Write = Operation | BarTries | DeleteBranches | HoldUpload | PutPart
+
+
+class Embedded:
+    def __init__(self, folder: str) -> None:
+        self._path = Path(folder)
+        self._open: OpenFolder | None = None
+        self._opening = asyncio.Lock()
+        self._users: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
+        self._serving = 0
+
+    def keep_open_for(self, user: object) -> None:
+        """For as long as that object lives."""
+        self._users[id(user)] = user
+
+    def send(
+        self, request: Request[Any], data: pa.Table | None, deadline: float
+    ) -> tuple[Any, pa.Table | None]:
+        watch = Watch(self._path, deadline)
+        while True:
+            answer = run(self._serve(request, data), watch=watch)
+            # "Not yet" would start the caller's timeout again.
+            if not (isinstance(request, Collect | Check) and answer[0] is None and watch.is_waiting()):
+                return answer
+
+    async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        used = _used.setdefault(os.getpid(), {})
+        is_new = not used.pop(self, False)
+        used[self] = True
+        self._serving += 1
+        try:
+            if is_new:
+                await self._close_unused(used)
+            return await self._answer(request, data)
+        finally:
+            self._serving -= 1
+
+    @staticmethod
+    async def _close_unused(used: dict["Embedded", bool]) -> None:
+        folders = []
+        for unused in [each for each in used if not (each._users or each._serving)][:-KEPT_OPEN]:
+            folders.append(unused._open)
+            unused._open = None
+            del used[unused]
+        for folder in filter(None, folders):
+            await folder.close()
+
+    async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
+            raise Unauthorized(f"this process has no right to write to {self._path}")
+        if isinstance(request, Collect | DeleteBranch | DeleteBranches):
+            ballast.give_up_if_full(self._path)
+        answer = await self._ask_engine(request, data)
+        if isinstance(request, Collect):
+            ballast.refill_if_spent(self._path)
+        return answer
+
+    async def _ask_engine(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        async with self._opening:
+            folder = await self._ready_for(request)
+        # A process that only reads leaves the collecting to others, unless it meets a collection left undone.
+        if isinstance(request, _Write):
+            folder.start_collector()
+        try:
+            return await serve_with_help(folder.engine, folder.coordinator, request, data)
+        except Replaced:
+            folder.outdate()
+            raise
+        except Unavailable:
+            folder.start_collector()
+            raise
+
+    async def _ready_for(self, request: Request[Any]) -> OpenFolder:
+        while True:
+            if self._open is None:
+                self._open = await OpenFolder.at(self._path, even_torn=isinstance(request, AcceptRefs))
+            if await self._open.is_current(writes=isinstance(request, _Write | Collect)):
+                if not isinstance(request, AcceptRefs):
+                    return self._open
+                folder, self._open = self._open, None
+                return folder
+            self._open = None
+
+
+def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False, watch: Watch | None = None) -> T:
+    """Wait for work on the loop. Ctrl-C can leave the lock of a thread's future taken, which would stop the loop."""
+    loop, begun, ended = event_loop(os.getpid()), set[asyncio.Task[T]](), SimpleQueue[asyncio.Task[T]]()
+
+    def begin() -> None:
+        begun.add(task := spawn(work))
+        task.add_done_callback(begun.discard)  # Or a failure would hold its callers' frames in a cycle.
+        task.add_done_callback(ended.put)
+
+    try:
+        loop.call_soon_threadsafe(begin)
+        while True:
+            try:
+                return ended.get(timeout=LOOK_SECONDS).result()
+            except Empty:
+                pass
+            if watch:
+                watch.look(loop, _threads[loop])
+    except Unavailable:
+        stops_if_interrupted = True  # The caller may go on to change the data that the work still reads.
+        raise
+    finally:
+        if stops_if_interrupted:
+            loop.call_soon_threadsafe(abandon, begun)
+
+
+def event_loop(pid: int) -> asyncio.AbstractEventLoop:
+    if pid not in _loops:
+        loop = asyncio.new_event_loop()
+        loop.set_default_executor(Pool(thread_name_prefix="hedgerow"))
+        # In this order, Ctrl-C cannot leave a loop that nothing runs.
+        (thread := threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True)).start()
+        _threads[loop] = thread.ident or 0
+        if _loops.setdefault(pid, loop) is not loop:
+            loop.call_soon_threadsafe(loop.stop)
+    return _loops[pid]
+
+
+_loops: dict[int, asyncio.AbstractEventLoop] = {}
+_threads: dict[asyncio.AbstractEventLoop, int] = {}
+_used: dict[int, dict[Embedded, bool]] = {}
+"""For each process, the folders that it may have open, with the last used at the end."""
