@@ -97,13 +97,13 @@ def test_upkeep_waits_once_for_a_hung_node_and_says_that_it_missed_it():
         async with asyncio.timeout(30):
             for _ in range(10):
                 copies = (await objects.verify_copies([NAME]))[NAME]
-                assert (copies.good, copies.unreachable) == (["a", "b"], ["c"])
+                assert (copies.intact, copies.unreachable) == (["a", "b"], ["c"])
                 await objects.delete([object_name(1, b"other")])
         assert objects.misses() == 10
         hung.handlers = {method: handler.args[0] for method, handler in hung.handlers.items()}
         await asyncio.sleep(100)
         slow_down(hung, 1)
-        assert (await objects.verify_copies([NAME]))[NAME].good == ["a", "b", "c"]
+        assert (await objects.verify_copies([NAME]))[NAME].intact == ["a", "b", "c"]
 
     simulate(0, "a b c", story)
 
@@ -113,7 +113,7 @@ def test_nodes_are_waited_for_if_all_are_slow():
         objects = await start(world)
         for name, seconds in ("a", 20), ("b", 30), ("c", 200):
             slow_down(world.machines[name], seconds)
-        assert (await objects.verify_copies([NAME]))[NAME].good == ["a", "b", "c"]
+        assert (await objects.verify_copies([NAME]))[NAME].intact == ["a", "b", "c"]
 
     simulate(0, "a b c", story)
 

@@ -68,12 +68,9 @@ def test_an_object_with_too_few_copies_is_sent_again_though_its_other_owners_are
     class FiveZones:
         async def verify_copies(self, names):
             return {
-                "cut short": Copies(good=["a"], unreachable=["b", "c"]),
-                "on spares": Copies(good=["a", "d", "e"], unreachable=["b", "c"]),
+                "cut short": Copies("readable", ["a"], unreachable=["b", "c"]),
+                "on spares": Copies("covered", ["a", "d", "e"], unreachable=["b", "c"]),
             }
-
-        def are_enough(self, holders):
-            return len(holders) >= 3
 
     async def story(world):
         engine = replace((await world.start()).engine, objects=FiveZones())

@@ -92,9 +92,9 @@ def test_damage_and_absence_are_told_apart(table):
     with pytest.raises(Absent):
         asyncio.run(objects.get(NEVER_STORED, Span(0, 5, lambda _: True)))
     assert asyncio.run(verify_copies(open_bucket(cluster_on(table)), [good, bad, NEVER_STORED])) == {
-        good: Copies(good=[ONLY_COPY]),
-        bad: Copies(damaged=[ONLY_COPY]),
-        NEVER_STORED: Copies(missing=[ONLY_COPY]),
+        good: Copies("covered", intact=[ONLY_COPY]),
+        bad: Copies("lost", damaged=[ONLY_COPY]),
+        NEVER_STORED: Copies("absent", missing=[ONLY_COPY]),
     }
 
 

@@ -113,7 +113,7 @@ class CheckedObjects(FolderObjects):
     async def _unsound_on_disk(self, names: Sequence[str]) -> set[str]:
         """Call it after a sync, since a page that has yet to be written stays in the cache."""
         await self._in_thread("read", lambda: self._drop_cached(names))
-        return {name for name, copies in (await verify_copies(self, names)).items() if not copies.good}
+        return {name for name, copies in (await verify_copies(self, names)).items() if not copies.is_readable}
 
     def _drop_cached(self, names: Sequence[str]) -> None:
         for name in names if sys.platform == "linux" else ():

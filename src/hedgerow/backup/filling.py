@@ -23,7 +23,7 @@ from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavaila
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY
 from hedgerow.format.records import Epoch, decode, encode
-from hedgerow.storage.copies import Replicated, verify_copies
+from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.objects import Bytes, passes
 from hedgerow.storage.refs import BULK_KEYS, prefix_end
 
@@ -85,13 +85,12 @@ async def refuse(engine: Engine) -> NoReturn:
 async def lacking(engine: Engine, names: Sequence[str]) -> list[bool]:
     """For as many of the first as can be read soon. A put that was cut short may have left too few copies."""
     objects, clock = engine.objects, asyncio.get_running_loop().time
-    are_enough = objects.are_enough if isinstance(objects, Replicated) else bool
     verdicts: list[bool] = []
     deadline = clock() + _READING_SECONDS
     while (step := names[len(verdicts) : len(verdicts) + _OBJECTS_A_STEP]) and clock() < deadline:
         found = await verify_copies(objects, step)
         verdicts += [
-            bool(it.missing or it.damaged) or not are_enough(it.good) for it in map(found.__getitem__, step)
+            bool(it.missing or it.damaged) or not it.is_covered for it in map(found.__getitem__, step)
         ]
     return verdicts
 

@@ -19,7 +19,7 @@ from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import commit_in
 from hedgerow.format.records import decode, encode
 from hedgerow.format.segment import Segment
-from hedgerow.storage.copies import Copies, NotingLosses, Verdict, verify_copies
+from hedgerow.storage.copies import NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost
 from hedgerow.storage.refs import BULK_KEYS
 
@@ -255,23 +255,23 @@ class _Check:
         """The packs that ride in the refs were hashed when they were read."""
         found = await verify_copies(self._engine.objects, [name for name in names if name not in riding])
         self._report.objects += len(riding.intersection(names))
-        if self._is_complete and any(not found[name].good for name in upkeep.intersection(names)):
+        if self._is_complete and any(not found[name].is_readable for name in upkeep.intersection(names)):
             await self._follow("the archive", self._find_upkeep)
             replaced = upkeep - self._upkeep if self._is_complete else set()
             found = {name: copies for name, copies in found.items() if name not in replaced}
         self._report.objects += len(found)
         for name, copies in found.items():
-            if not copies.good:
+            if not copies.is_readable:
                 self._lost.add(name)
-            if not (copies.good or copies.damaged):
+            if not (copies.is_readable or copies.damaged):
                 if copies.unreachable:
                     await self._prove_absent(name)
                 self._gone.add(name)
-                self._lose(name, _describe(copies))
+                self._lose(name, copies.describe())
             elif copies.damaged:
-                self._is_unreadable |= not copies.good
+                self._is_unreadable |= not copies.is_readable
                 self._report.damaged += 1
-                self._note(Finding("damaged", name, _describe(copies)))
+                self._note(Finding("damaged", name, copies.describe()))
             elif copies.missing or copies.unreachable:
                 self._report.short_of_copies += 1
 
@@ -288,8 +288,3 @@ class _Check:
     def _note(self, finding: Finding) -> None:
         if len(self._report.findings) < MAX_FINDINGS:
             self._report.findings.append(finding)
-
-
-def _describe(copies: Copies) -> str:
-    conditions = ((field, getattr(copies, field)) for field in copies.__struct_fields__)
-    return "; ".join(f"{condition} on {', '.join(nodes)}" for condition, nodes in conditions if nodes)

@@ -82,7 +82,7 @@ async def is_lost(engine: Engine, name: str) -> bool:
     if (await engine.refs.get(records.PACK + name))[0]:  # First, since it is an object before its key leaves.
         return False
     copies = (await verify_copies(engine.objects, [name]))[name]
-    return copies.are_lost()
+    return copies.is_gone
 
 
 async def heads(engine: Engine) -> set[str]:

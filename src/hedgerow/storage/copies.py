@@ -1,6 +1,6 @@
-"""Verifying every copy of an object."""
+"""Verifying every copy and fragment of an object."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal, Protocol, TypeAlias, runtime_checkable
 
 import msgspec
@@ -12,29 +12,50 @@ from hedgerow.util.tasks import map_limited
 ONLY_COPY = "the store"
 
 Verdict: TypeAlias = Literal["lost", "only in history", "not lost"]
+State: TypeAlias = Literal["covered", "readable", "absent", "lost", "unknown"]
+"""
+covered     It is as safe as a put must make it.
+readable    It is not, but it can be read.
+absent      It was never acknowledged, or was deleted. A torn put may have left a few fragments.
+lost        It cannot be read, and no machine can have more of it.
+unknown     It cannot be read from those that answered. That is `Unavailable`.
+"""
 
 
 class Copies(msgspec.Struct):
-    """Node names, by the condition of their copy. The last two lists name only the object's owners.
+    """Only `state` says how safe an object is. The lists have node names, and a node may hold a mere fragment.
 
-    But if no copy is good, `unreachable` has every node that might hold one.
+    The last two name only the object's owners. But if it cannot be read, `unreachable` has all that might hold some.
     """
 
-    good: list[str] = []
+    state: State
+    intact: list[str] = []
     damaged: list[str] = []
     missing: list[str] = []
     unreachable: list[str] = []
 
-    def are_lost(self) -> bool:
-        return not (self.good or self.unreachable)
+    @property
+    def is_covered(self) -> bool:
+        return self.state == "covered"
+
+    @property
+    def is_readable(self) -> bool:
+        return self.state in ("covered", "readable")
+
+    @property
+    def is_gone(self) -> bool:
+        """Whether it is proved absent or lost, and no machine that might bring it back is away."""
+        return self.state in ("absent", "lost") and not self.unreachable
+
+    def describe(self) -> str:
+        lists = self.intact, self.damaged, self.missing, self.unreachable
+        conditions = zip(("good", "damaged", "missing", "unreachable"), lists, strict=True)
+        return "; ".join(f"{condition} on {', '.join(nodes)}" for condition, nodes in conditions if nodes)
 
 
 @runtime_checkable
 class Replicated(Protocol):
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]: ...
-
-    def are_enough(self, holders: Collection[str]) -> bool:
-        """Whether copies on these nodes are as safe as those that a put waits for."""
 
 
 @runtime_checkable
@@ -64,11 +85,11 @@ async def verify_copies(objects: Objects, names: Sequence[str]) -> dict[str, Cop
         try:
             await objects.get(name)
         except Damaged:
-            return Copies(damaged=[ONLY_COPY])
+            return Copies("lost", damaged=[ONLY_COPY])
         except Lost:
-            return Copies(missing=[ONLY_COPY])
+            return Copies("absent", missing=[ONLY_COPY])
         except Unavailable:
-            return Copies(unreachable=[ONLY_COPY])
-        return Copies(good=[ONLY_COPY])
+            return Copies("unknown", unreachable=[ONLY_COPY])
+        return Copies("covered", intact=[ONLY_COPY])
 
     return dict(zip(names, await map_limited(read, names, 8), strict=True))

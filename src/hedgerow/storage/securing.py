@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from hedgerow.storage.copies import Copies, Replicated, verify_copies
+from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.objects import Objects
 from hedgerow.util.tasks import map_limited
 
@@ -11,14 +11,14 @@ _CALLS_AT_ONCE = 4
 
 
 async def secure(objects: Objects, names: Collection[str]) -> dict[str, Copies]:
-    """Hash every copy, and put again what has too few. Returns those of which no intact copy was found."""
+    """Verify all that is stored of these, and put again any that is not covered. Returns those that cannot be read."""
     lost: dict[str, Copies] = {}
 
     async def verify(batch: list[str]) -> None:
         for name, copies in (await verify_copies(objects, batch)).items():
-            if not copies.good:
+            if not copies.is_readable:
                 lost[name] = copies
-            elif isinstance(objects, Replicated) and not objects.are_enough(copies.good):
+            elif not copies.is_covered:
                 await objects.put(name, await objects.get(name))
 
     listed = sorted(names)

@@ -151,7 +151,7 @@ class Rig:
                 await open_objects(self.cluster, self.cluster.nodes[0], self.peers).verify_copies(list(names))
             ).values()
             return all(status.whole for status in (await self.status()).values() if status) and all(
-                len(c.good) == min(len(zones), 3) and not (c.missing or c.damaged or c.unreachable)
+                len(c.intact) == min(len(zones), 3) and not (c.missing or c.damaged or c.unreachable)
                 for c in copies
             )
 

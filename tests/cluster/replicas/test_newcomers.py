@@ -33,4 +33,4 @@ async def test_a_node_with_the_old_file_does_not_call_lost_what_has_moved(rig):
     await rig.start()
     stored = await rig.fill(20)
     assert rig.held("a2") - rig.held("a1")
-    assert not any(it.are_lost() for it in (await with_old_file.verify_copies(list(stored))).values())
+    assert not any(it.is_gone for it in (await with_old_file.verify_copies(list(stored))).values())

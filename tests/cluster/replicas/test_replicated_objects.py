@@ -108,8 +108,8 @@ async def test_damaged_copies_are_skipped_and_found(rig):
     assert await verify_copies(
         open_objects(rig.cluster, rig.cluster.nodes[0], rig.peers), [name, NEVER_STORED]
     ) == {
-        name: Copies(damaged=["a", "b"], unreachable=["c"]),
-        NEVER_STORED: Copies(missing=["a", "b"], unreachable=["c"]),
+        name: Copies("unknown", damaged=["a", "b"], unreachable=["c"]),
+        NEVER_STORED: Copies("unknown", missing=["a", "b"], unreachable=["c"]),
     }
 
 

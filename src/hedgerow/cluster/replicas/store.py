@@ -121,7 +121,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node hash its copies of these objects. Damaged ones are then repaired."""
         nodes = self._placement.nodes
-        found = {name: Copies() for name in names}
+        found = {name: Copies("unknown") for name in names}
         distinct = list(found)
         for start in range(0, len(distinct), VERIFY_BATCH):
             batch = distinct[start : start + VERIFY_BATCH]
@@ -134,13 +134,17 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             for position, name in enumerate(batch):
                 copies = found[name]
                 held = {node: reply.conditions[position] for node, reply in sorted(replies.items())}
-                copies.good = [node for node in held if held[node] == "good"]
+                copies.intact = [node for node in held if held[node] == "good"]
                 copies.damaged = [node for node in held if held[node] == "damaged"]
                 owners = sorted(node.name for node in self._placement.owners(name))
                 copies.missing = [node for node in owners if held.get(node) in ("missing", "deleted")]
-                holders = owners if copies.good else sorted(node.name for node in self._placement.nodes)
-                heard = held if copies.good else alike
+                holders = owners if copies.intact else sorted(node.name for node in self._placement.nodes)
+                heard = held if copies.intact else alike
                 copies.unreachable = [node for node in holders if node not in heard]
+                if copies.intact:
+                    copies.state = "covered" if self._are_enough(copies.intact) else "readable"
+                elif not copies.unreachable:
+                    copies.state = "lost" if copies.damaged else "absent"
         return found
 
     async def losses(self) -> set[str]:
@@ -153,13 +157,13 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         replies = await self._stragglers.each(STATUS, self._placement.nodes, None)
         return any(is_nearly_full(it.disk_total_bytes, it.disk_free_bytes) for it in replies.values())
 
-    def are_enough(self, holders: Collection[str]) -> bool:
+    def _are_enough(self, holders: Collection[str]) -> bool:
         return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority
 
     def is_cut_off(self) -> bool:
         """Whether too few zones answer this process for it to store an object."""
         answering = {node.name for node in self._placement.nodes if not self._peers.is_suspect(node, "blobs")}
-        return not self.are_enough(answering)
+        return not self._are_enough(answering)
 
     def misses(self) -> int:
         return self._misses
@@ -185,6 +189,6 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def _ask_most(self, method: Method[R, T], request: R) -> dict[str, T]:
         replies = await self._stragglers.each(method, self._placement.nodes, request)
-        if not self.are_enough(replies):
+        if not self._are_enough(replies):
             raise Unavailable("too few zones can be reached to tell whose the objects are")
         return replies

@@ -140,7 +140,7 @@ class Log:
 
     async def is_lost(self, segment: Segment) -> bool:
         """Whether all who might hold its object have answered, and none has an intact copy."""
-        return (await verify_copies(self._objects, [segment.object]))[segment.object].are_lost()
+        return (await verify_copies(self._objects, [segment.object]))[segment.object].is_gone
 
     async def _secrets(self) -> Store:
         if self._store is None:
