@@ -1,9 +1,11 @@
 from functools import cache
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.record import Machine
-from hedgerow.cluster.replicas.first_map import first_map
 from hedgerow.cluster.settings import config
 
 
@@ -13,7 +15,7 @@ def cluster_file(count, top="", extra=lambda at: ""):
 
 
 def map_of(cluster, declared=False):
-    return first_map(cluster, {node.name: node.name for node in cluster.nodes}, zones_are_declared=declared)
+    return first_map(replace(cluster, zones_are_declared=declared))
 
 
 def machine(at, zone=""):

@@ -1,4 +1,5 @@
 import random
+from hashlib import sha256
 
 import numpy as np
 import pytest
@@ -6,11 +7,9 @@ from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
 from hedgerow.cluster.indexing.protocol import shares
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.record import Layout, Machine, Map
-from hedgerow.cluster.replicas.placement import SLOTS, Placement, slot_of
+from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
 from hedgerow.errors import InvalidInput
 from hedgerow.index.slots import deal
-from hedgerow.storage.objects import object_name
 
 FILES = {
     "one": lambda: cluster_file(1),
@@ -23,6 +22,18 @@ FILES = {
     "one retiring": lambda: cluster_file(6, "zones = 3", lambda at: "retire = true" * (at == 4)),
     "one without storage": lambda: cluster_file(4, extra=lambda at: "storage = false" * (at == 3)),
 }
+PLACED_BY_0_6_0 = {
+    "one": "26a77084f452",
+    "three": "378e00552fb4",
+    "four": "f4d69138ffab",
+    "six": "b5ab8ac4598f",
+    "nine, with zones unstated": "92fd114d0cc2",
+    "fourteen": "295ea3daf4af",
+    "three racks": "4e2fa3720c86",
+    "one retiring": "baf2ee562f9f",
+    "one without storage": "378e00552fb4",
+}
+"""Digests of each slot's owners and spares."""
 
 
 def unevenness(map):
@@ -53,13 +64,12 @@ def assert_sound(map):
 @pytest.mark.parametrize("file", FILES)
 def test_the_first_map_has_everything_where_the_cluster_file_has_it(file):
     cluster = FILES[file]()
-    map, placement = map_of(cluster), Placement(cluster)
-    for name in (object_name(at, bytes(at)) for at in range(2000)):
-        owners = map.layout.owners(slot_of(name), 1)
-        assert sorted(owners) == sorted(node.name for node in placement.owners(name))
-        assert map.layout.row(slot_of(name))[len(owners) :] == [node.name for node in placement.spares(name)]
-    assert (map.f + 1, map.layout.k) == (placement.majority, 1)
-    assert map.layouts[0].machines == tuple(node.name for node in placement.nodes)
+    map = map_of(cluster)
+    copies = len(map.layout.owners(0, 1))
+    placed = [(sorted(row[:copies]), row[copies:]) for row in map.layout.rows()]
+    assert sha256(repr(placed).encode()).hexdigest()[:12] == PLACED_BY_0_6_0[file]
+    assert (map.f, map.layout.k) == (len(cluster.zones()) // 2, 1)
+    assert map.layouts[0].machines == tuple(node.name for node in cluster.nodes if node.storage)
     assert map.voters == tuple(node.name for node in cluster.members())
     dealt = [share for copy in map.index for share in zip(copy, deal(len(copy)), strict=True)]
     assert dealt == [(node.name, slots) for node, slots in shares(cluster)]

@@ -53,12 +53,12 @@ class Method(Generic[Request, Answer]):
         return self._answers.decode(await peers.first(nodes, self._role, self._name, msgpack.encode(request)))
 
     async def each(self, peers: Peers, nodes: Sequence[Node], request: Request) -> dict[str, Answer]:
-        """The answers of the nodes that can be reached, by name."""
+        """The answers of the nodes that can be reached, by id."""
         answers: dict[str, Answer] = {}
 
         async def ask(node: Node) -> None:
             with suppress(Unavailable):
-                answers[node.name] = await self.call(peers, node, request)
+                answers[node.id] = await self.call(peers, node, request)
 
         await asyncio.gather(*map(ask, nodes))
         return answers

@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from time import monotonic
 
@@ -11,6 +11,8 @@ from xxhash import xxh3_64_intdigest
 
 from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Declined, Link
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -33,6 +35,7 @@ class Peers:
     ranked = staticmethod(ranked)
 
     def __init__(self, cluster: Cluster, me: Node) -> None:
+        self._cluster, self._me = cluster, me
         secrets = Secrets(Path(cluster.secrets))
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
@@ -42,6 +45,12 @@ class Peers:
         self._avoided_until: dict[tuple[str, Role], float] = {}
         self.on_suspicion: list[Callable[[Node, Role], None]] = []
         """Each is called as soon as a process becomes suspect."""
+
+    @cached_property
+    def live(self) -> LiveMap:
+        """Whom there is to call. Unless it is set, they are the nodes of the cluster file."""
+        source = MemorySource(first_map(self._cluster))
+        return LiveMap(self._cluster, self._me, source.map, source)
 
     async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.

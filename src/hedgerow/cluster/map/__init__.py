@@ -1,5 +1,6 @@
-"""The cluster's map: its machines, and where each object belongs. Nothing here does I/O.
+"""The cluster's map: its machines, and where each object belongs.
 
 `record` is the stored value, `changes` makes each map from the last, with new `rows`, and `coverage` says how safe an
-object is. `replicas.first_map` makes the first. See journal/cluster-map.md.
+object is. `first` makes the first, and `live` is how a process holds the current one.
+See journal/cluster-map.md.
 """

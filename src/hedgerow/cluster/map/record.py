@@ -4,15 +4,18 @@ A *zone* is what fails together, and may be one machine. Each slot of object nam
 each zone, and the machine at position n is to hold fragment n.
 """
 
+import struct
 from collections.abc import Iterable
-from typing import Literal, Self, TypeAlias
+from typing import TYPE_CHECKING, Literal, Self, TypeAlias
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+SLOTS = 4096
 _LEAST_OWNERS = 3
-_CELL = np.dtype("<u2")
 
 State: TypeAlias = Literal["active", "dead", "retiring", "retired"]
 """Only the active are in new rows. A dead machine may return. A retired one's id is barred, and its word ignored."""
@@ -49,17 +52,20 @@ class Layout(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, since: int, f: int, k: int, machines: Iterable[str], rows: list[list[str]]) -> Self:
         indexes = {id: index for index, id in enumerate(machines)}
-        cells = np.array([[indexes[id] for id in row] for row in rows], _CELL)
-        return cls(since, f, k, tuple(indexes), cells.shape[1], cells.tobytes())
+        cells = [indexes[id] for row in rows for id in row]
+        return cls(since, f, k, tuple(indexes), len(rows[0]), struct.pack(f"<{len(cells)}H", *cells))
 
-    def table(self) -> NDArray[np.uint16]:
-        return np.frombuffer(self.cells, _CELL).reshape(-1, self.width)
+    def table(self) -> "NDArray[np.uint16]":
+        import numpy as np  # A supervisor does without it.
+
+        return np.frombuffer(self.cells, "<u2").reshape(-1, self.width)
 
     def row(self, slot: int) -> list[str]:
-        return [self.machines[index] for index in self.table()[slot].tolist()]
+        cells = struct.unpack_from(f"<{self.width}H", self.cells, 2 * self.width * slot)
+        return [self.machines[index] for index in cells]
 
     def rows(self) -> list[list[str]]:
-        return [[self.machines[index] for index in row] for row in self.table().tolist()]
+        return [self.row(slot) for slot in range(len(self.cells) // (2 * self.width))]
 
     def owners(self, slot: int, k: int) -> list[str]:
         """Those that keep an object of k pieces. The rest of the row are spares."""
@@ -97,6 +103,17 @@ class Map(msgspec.Struct, frozen=True):
     def zones(self) -> dict[str, str]:
         """By id, for each machine that may hold something."""
         return {it.id: it.zone for it in self.machines if it.storage and it.state != "retired"}
+
+    def wanted_voters(self) -> tuple[str, ...]:
+        """One machine of each zone, among those that stay: a living one first, and then one that votes already."""
+        staying = (it for it in self.machines if it.state in ("active", "dead"))
+        chosen: dict[str, str] = {}
+        for it in sorted(staying, key=lambda it: (it.state == "dead", it.id not in self.voters)):
+            chosen.setdefault(it.zone, it.id)
+        return tuple(chosen.values())
+
+    def runs_journal(self, id: str) -> bool:
+        return id in self.voters or id in self.wanted_voters()
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -52,9 +52,21 @@ class Node(msgspec.Struct, frozen=True):
     It is off in a cluster file, since some storage nodes are then chosen. Turn it on where the index needs more memory
     than those have, or machines of its own. See `journal/which-index-answers.md`.
     """
+    id: str = ""
+    """Its machine's in the map. A founder's is its name. Nodes with one id are equal, whichever map they came from."""
+
+    def __post_init__(self) -> None:
+        if not self.id:
+            msgspec.structs.force_setattr(self, "id", self.name)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Node) and self.id == other.id
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
     def __hash__(self) -> int:
-        return hash(self.name)
+        return hash(self.id)
 
     def address(self, role: Role) -> str:
         """`host:port`, as it is written in a URL."""
@@ -108,6 +120,8 @@ class Cluster(msgspec.Struct, frozen=True):
     s3: S3 | None = None
     must_state_zones: bool = False
     """Whether the file says nothing of zones, and gets too few for a new cluster to outlast any minority."""
+    zones_are_declared: bool = False
+    """Whether its zones say which machines fail together, and were not merely dealt by default."""
 
     def node(self, name: str) -> Node:
         for node in self.nodes:
@@ -215,7 +229,7 @@ def parse(text: str, folder: Path) -> Cluster:
             host=entry.host,
             zone=zones[position],
             data=str(folder / (entry.data or file.data)),
-            ports={role: (entry.port or file.port) + offset for offset, role in enumerate(ROLES)},
+            ports=ports_from(entry.port or file.port),
             cores=entry.cores or file.cores or available_cores(),
             storage=entry.storage,
             refs=position in members,
@@ -244,7 +258,18 @@ def parse(text: str, folder: Path) -> Cluster:
         s3=file.s3,
         must_state_zones=not (file.zones or any(entry.zone for entry in file.nodes if entry.storage))
         and _most_zones(sum(node.storage for node in nodes)) > _MOST_UNSTATED_ZONES,
+        zones_are_declared=_declares_zones(file, [node.zone for node in nodes if node.storage]),
     )
+
+
+def ports_from(first: int) -> dict[str, int]:
+    return {role: first + offset for offset, role in enumerate(ROLES)}
+
+
+def _declares_zones(file: _File, zones: list[str]) -> bool:
+    """Earlier releases wrote the default zones out, so those declare nothing."""
+    is_stated = file.zones or any(entry.zone for entry in file.nodes if entry.storage)
+    return bool(is_stated) and zones != default_zones(len(zones))
 
 
 def _check_endpoints(file: _File) -> None:
