@@ -40,15 +40,9 @@ class Refusals:
             return False
         if history.last_change(source) == work:
             return True
-        continues = self._continues(source, merge)
-        if not continues and self._has(target, work):
+        if not self._continues(source, merge) and self._has(target, work):
             return False
-        if not self._is_direct(source, work, merge, revert):
-            return False
-        # The work of a merge or a subset is that of others, which the branch may have had from them.
-        is_borrowed = len(history[work].parents) > 1 or history.is_subset(work)
-        is_borrowed &= not history[merge].state.has_other_values(history[target].state)
-        return continues or not is_borrowed or bool(self.choose(("is that work?", merge), (False, True)))
+        return self._is_direct(source, work, merge, revert)
 
     def _has_earlier_revert(self, source: str, merge: str) -> bool:
         """A revert that was undone and made again is the same to a source that has neither of those steps."""

@@ -249,7 +249,6 @@ def test_a_revert_that_finds_its_rows_back_already_still_refuses_the_work(store,
     assert_refused(store, n.other, n.team, store.revert(merge.id, n.team))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the fork had the rows from the trunk")
 def test_a_fork_that_merged_the_source_of_another_branchs_reverted_merge_is_refused(tmp_path):
     store = hedgerow.connect(tmp_path)
     store.create_branch("left")

@@ -216,9 +216,7 @@ class _Route:
 
     async def brought_work(self) -> bool:
         """If the branch had the source's commit already, a revert of the merge leaves nothing out."""
-        if not self.merge or not await self._has_work(self.merge.parents[0]):
-            return True
-        return not await descends(self.engine, self.merge.parents[0], self.merged)
+        return not (self.merge and await self._has_work(self.merge.parents[0]))
 
     async def is_direct(self, start: Pointer) -> bool:
         """First parents are searched first, so the route that is found is the one by which the work first came."""
@@ -243,16 +241,16 @@ class _Route:
         return False
 
     async def _has_work(self, head: Pointer) -> bool:
+        """Whether it has that commit. All that a merge holds can come by other ways, so that proves nothing."""
         commits = self.engine.commits
         beyond = None
         async with unless_collected(self.engine, self.merged_id):
             beyond = await (await commits.version(self.merged_id)).beyond(await commits.version(head))
         if beyond is None or (beyond.ours & ~beyond.theirs & SEEN).any():
             return False
-        # No state says who has seen a part of a segment.
-        return bool(((beyond.ours | beyond.theirs) & SEEN).all()) or await descends(
-            self.engine, head, self.merged
-        )
+        written = self.merged.segments if self.merged.reverted == "" else []  # A revert lists others' too.
+        has_seen = (await (await commits.version(head)).states(written) & SEEN).any()
+        return bool(has_seen) or await descends(self.engine, head, self.merged)
 
 
 async def _continues(engine: Engine, commit: StoredCommit, earlier: StoredCommit, branch: str) -> bool:
