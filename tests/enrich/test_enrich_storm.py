@@ -16,7 +16,7 @@ from enrich_rig import calls, environment, ids, load, note, until
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.journal.homes import candidates
+from hedgerow.cluster.calls.peers import candidates
 from hedgerow.cluster.settings import config, setup
 from hedgerow.enrich.protocol import GetScope, Job
 
@@ -45,7 +45,7 @@ def cluster(tmp_path):
 
 def coordinators(store, folder):
     job = Job("main", store.session.call(GetScope("main", "p", KEYS)).line, "p", KEYS, b"")
-    return [node.name for node in candidates(config.load(folder / setup.CLUSTER_FILE), job.id())]
+    return [node.name for node in candidates(config.load(folder / setup.CLUSTER_FILE).nodes, job.id())]
 
 
 @pytest.mark.parametrize("killed_node", [None, 0, 1], ids=["no-crash", "coordinator-killed", "other-killed"])

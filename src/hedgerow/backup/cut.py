@@ -15,7 +15,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, Store, decode, encode
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import MAP, Refs
 
 Values: TypeAlias = Mapping[str, bytes]
 
@@ -49,7 +49,7 @@ _ALL_KEYS = 1 << 31
 async def read_all(refs: Refs) -> dict[str, bytes]:
     """One scan, since only that is of one instant. The collector keeps the ref store small enough."""
     scanned = await refs.scan("", _LAST_KEY, _ALL_KEYS)
-    return {key: entry.value for key, entry in scanned if not key.startswith(records.TOKEN)}
+    return {key: entry.value for key, entry in scanned if not key.startswith((records.TOKEN, MAP))}
 
 
 def changes_between(old: Values, new: Values) -> dict[str, bytes | None]:

@@ -19,6 +19,9 @@ succeeds makes the read linearizable. Refs that have no leader give no entry for
 LATEST = "latest"
 """A key that is never written. In a read of `REIGN`, a leader gives it the revision of its last transaction."""
 
+MAP = "map"
+"""A cluster's map, and the start of the keys of its parts. It is no part of the store, so backups leave it."""
+
 
 class Entry(NamedTuple):
     value: bytes

@@ -13,10 +13,12 @@ from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Declined, Link
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import first_answer
+from hedgerow.util.tasks import spawn
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
@@ -29,6 +31,11 @@ def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
     return sorted(nodes, key=lambda node: xxh3_64_intdigest(f"{node.name}\0{key}".encode()))
 
 
+def candidates(nodes: Iterable[Node], job: str) -> list[Node]:
+    """The order in which nodes take on a named job. Those without data have the quietest links, and come first."""
+    return sorted(ranked(job, nodes), key=lambda node: (node.storage or node.index, node.refs))
+
+
 class Peers:
     """One process's connections to the cluster. Use it from one event loop."""
 
@@ -39,7 +46,7 @@ class Peers:
         secrets = Secrets(Path(cluster.secrets))
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
-        self._links: dict[tuple[str, int, bool], Link] = {}
+        self._links: dict[tuple[str, str, int, bool], Link] = {}
         self._once_suspect: defaultdict[str, frozenset[Link]] = defaultdict(frozenset)
         """By node. Other threads read them."""
         self._avoided_until: dict[tuple[str, Role], float] = {}
@@ -48,9 +55,21 @@ class Peers:
 
     @cached_property
     def live(self) -> LiveMap:
-        """Whom there is to call. Unless it is set, they are the nodes of the cluster file."""
+        """Whom there is to call. Without `follow`, they are the nodes of the cluster file."""
         source = MemorySource(first_map(self._cluster))
         return LiveMap(self._cluster, self._me, source.map, source)
+
+    def follow(self, live: LiveMap) -> None:
+        """Hang up on each machine that this map retires, or gives another address."""
+        self.live = live
+        live.on_change.append(self._hang_up)
+
+    def _hang_up(self, _: Map) -> None:
+        for key in list(self._links):
+            id, host, port = key[:3]
+            if not ((node := self.live.nodes.get(id)) and node.host == host and port in node.ports.values()):
+                spawn((link := self._links.pop(key)).close())
+                self._once_suspect[id] -= {link}
 
     async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.
@@ -69,7 +88,7 @@ class Peers:
 
     def give_up(self, node: Node, role: Role, reason: str) -> None:
         """Fail the calls that wait for a process, without waiting for it to miss a ping."""
-        if link := self._links.get((node.host, node.ports[role], False)):
+        if link := self._links.get((node.id, node.host, node.ports[role], False)):
             link.give_up(reason)
 
     def is_suspect(self, node: Node, role: Role | None) -> bool:
@@ -78,25 +97,25 @@ class Peers:
         With no role, whether any of the node's has. Machines mostly fail whole, so the rest are best avoided.
         """
         if role is None:
-            return node.name in self._once_suspect and any(it.suspect for it in self._once_suspect[node.name])
+            return node.id in self._once_suspect and any(it.suspect for it in self._once_suspect[node.id])
         usual, bulk = (
-            self._links.get((node.host, node.ports[role], False)),
-            self._links.get((node.host, node.ports[role], True)),
+            self._links.get((node.id, node.host, node.ports[role], False)),
+            self._links.get((node.id, node.host, node.ports[role], True)),
         )
         return bool((usual and usual.suspect) or (bulk and bulk.suspect))
 
     def is_behind(self, node: Node, role: Role) -> bool:
         """Whether a new call would probably wait behind old ones."""
-        link = self._links.get((node.host, node.ports[role], False))
+        link = self._links.get((node.id, node.host, node.ports[role], False))
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
     def is_avoided(self, node: Node, role: Role) -> bool:
         """Whether it lately failed a call that another node then answered. Its links to the others may be cut."""
-        return monotonic() < self._avoided_until.get((node.name, role), 0)
+        return monotonic() < self._avoided_until.get((node.id, role), 0)
 
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
         def ailments(node: Node) -> tuple[bool, bool, bool]:
-            link = self._links.get((node.host, node.ports[role], False))
+            link = self._links.get((node.id, node.host, node.ports[role], False))
             is_recovering = link is not None and link.is_recovering
             return self.is_suspect(node, role), self.is_avoided(node, role), is_recovering
 
@@ -115,7 +134,7 @@ class Peers:
         return await first_answer((partial(failover.call, node, method, body) for node in nodes), hedge_after)
 
     def avoid(self, node: Node, role: Role) -> None:
-        self._avoided_until[node.name, role] = monotonic() + AVOIDED_SECONDS
+        self._avoided_until[node.id, role] = monotonic() + AVOIDED_SECONDS
 
     async def close(self) -> None:
         links, self._links = self._links, {}
@@ -123,15 +142,15 @@ class Peers:
 
     def _link(self, node: Node, role: Role, body: Body) -> Link:
         # The journal's batches must keep their order, so they share one connection whatever their size.
-        key = node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
+        key = node.id, node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
-            link = self._links[key] = Link(node, role, self._secret, self._tls)
+            link = self._links[key] = Link(node, role, self._secret + node.serial, self._tls)
             link.on_suspicion = partial(self._announce, link, node, role)
         return link
 
     def _announce(self, link: Link, node: Node, role: Role) -> None:
-        self._once_suspect[node.name] |= {link}
+        self._once_suspect[node.id] |= {link}
         for listener in self.on_suspicion:
             listener(node, role)
 

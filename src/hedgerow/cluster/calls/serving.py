@@ -149,7 +149,7 @@ async def serve(
 ) -> Listener:
     """Start listening, and return. Several processes may serve the same role on one port."""
     secrets = Secrets(Path(cluster.secrets))
-    listener = Listener(secrets.peer_secret, handlers, hints, prompts)
+    listener = Listener(secrets.peer_secret + me.serial, handlers, hints, prompts)
     listener.server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(listener),
         me.listen_host(),

@@ -84,7 +84,7 @@ class Front:
         self._secrets = Secrets(cluster.secrets)
         self._survey = Survey(cluster, peers)
         self._past: Past | None = None
-        self._coordinator = ClusterCoordinator(cluster, peers)
+        self._coordinator = ClusterCoordinator(peers)
         self.engine: Engine | None = None
         """None until the refs can be reached."""
         self._refusal: str | None = None

@@ -7,7 +7,7 @@ from typing import TypeVar
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Node
 from hedgerow.engine.coordination.answers import Board, Part
 from hedgerow.errors import Unavailable
 
@@ -22,8 +22,7 @@ T = TypeVar("T")
 
 
 class ClusterBoard:
-    def __init__(self, cluster: Cluster, peers: Peers) -> None:
-        self._cluster = cluster
+    def __init__(self, peers: Peers) -> None:
         self._peers = peers
 
     async def tallies(self, question: str) -> dict[int, int]:
@@ -41,7 +40,7 @@ class ClusterBoard:
         await self._ask(self._holders(question, number), _PUT, (question, number, part), None)
 
     def _holders(self, question: str, number: int = 0) -> list[Node]:
-        nodes = Peers.ranked(question, self._cluster.nodes)[:_HOLDERS]
+        nodes = Peers.ranked(question, self._peers.live.active())[:_HOLDERS]
         return nodes[number % len(nodes) :] + nodes[: number % len(nodes)]
 
     async def _ask(self, nodes: list[Node], method: Method[R, T], request: R, otherwise: T) -> T:

@@ -17,10 +17,9 @@ from typing import TypeAlias
 from weakref import WeakValueDictionary
 
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.journal.homes import candidates
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Node
 from hedgerow.enrich.protocol import LEASE_SECONDS, Batch, Job, Reply, RunInfo, Sync
 from hedgerow.enrich.run import DEPOSITED_BYTES, Run
 from hedgerow.errors import Unavailable
@@ -44,8 +43,7 @@ _RUNS = Method[None, list[RunInfo]]("home", "runs")
 
 
 class ClusterCoordinator:
-    def __init__(self, cluster: Cluster, peers: Peers) -> None:
-        self._cluster = cluster
+    def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._batchers: WeakValueDictionary[Job, Batcher[Sync, Reply]] = WeakValueDictionary()
 
@@ -55,14 +53,14 @@ class ClusterCoordinator:
 
     async def _send(self, batch: list[Waiting[Sync, Reply]]) -> None:
         messages = [waiting.item for waiting in batch]
-        homes = candidates(self._cluster, messages[0].job.id())
+        homes = candidates(self._peers.live.active(), messages[0].job.id())
         replies = await _SYNC.first(self._peers, homes, messages)
         for waiting, reply in zip(batch, replies, strict=True):
             waiting.answer.set_result(reply)
 
     async def runs(self) -> list[RunInfo]:
-        answers = await _RUNS.each(self._peers, self._cluster.nodes, None)
-        return [run for node in self._cluster.nodes for run in answers.get(node.name, ())]
+        answers = await _RUNS.each(self._peers, nodes := list(self._peers.live.nodes.values()), None)
+        return [run for node in nodes for run in answers.get(node.id, ())]
 
 
 @dataclass
@@ -117,9 +115,7 @@ class _Standby:
 
 
 class RunHome:
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers, refs: Refs) -> None:
-        self._cluster = cluster
-        self._nodes = {node.name: node for node in cluster.nodes}
+    def __init__(self, me: Node, peers: Peers, refs: Refs) -> None:
         self._me = me
         self._peers = peers
         self._refs = refs
@@ -161,10 +157,10 @@ class RunHome:
             await self._end_if_over(key, seat)
             await self._copy_deposits(key, seat, messages, replies)
             return replies
-        if not pass_on or seat.owner not in self._nodes:
+        if not pass_on or seat.owner not in self._peers.live.nodes:
             raise Unavailable("the enrichment run is moving to another node")
         try:
-            reply = await _SYNC_PASSED_ON.call(self._peers, self._nodes[seat.owner], messages)
+            reply = await _SYNC_PASSED_ON.call(self._peers, self._peers.live.nodes[seat.owner], messages)
         except Unavailable:
             now = monotonic()
             recent = seat.failing if seat.failing and now - seat.failing[1] < LEASE_SECONDS else (now, now)
@@ -183,7 +179,11 @@ class RunHome:
             for task in message.holding
             if task.id == message.deposit[0] and isinstance(task, Batch)
         ]
-        others = [node for node in candidates(self._cluster, key.removeprefix(OWNER)) if node != self._me]
+        others = [
+            node
+            for node in candidates(self._peers.live.active(), key.removeprefix(OWNER))
+            if node != self._me
+        ]
         if deposits and others:
             copies, seat.finished = (key, deposits, seat.finished), []
             try:
@@ -200,15 +200,15 @@ class RunHome:
         seat.checked = monotonic()
 
     def _is_vacant(self, seat: _Seat) -> bool:
-        if seat.owner == self._me.name or seat.owner not in self._nodes:
+        if seat.owner == self._me.id or seat.owner not in self._peers.live.nodes:
             return True
         return seat.failing is not None and seat.failing[1] - seat.failing[0] > _TAKEOVER_SECONDS
 
     async def _claim(self, key: str, seat: _Seat, job: Job) -> None:
-        if revision := await self._refs.commit({key: seat.revision}, {key: self._me.name.encode()}):
+        if revision := await self._refs.commit({key: seat.revision}, {key: self._me.id.encode()}):
             inherited, deposits = bool(seat.revision), self._standby.take(key)
             seat.run = Run(job, monotonic(), secrets.randbits(62), inherited, deposits if inherited else [])
-            seat.owner, seat.revision, seat.failing = self._me.name, revision, None
+            seat.owner, seat.revision, seat.failing = self._me.id, revision, None
         else:
             await self._check(key, seat)
 

@@ -14,11 +14,9 @@ import msgspec
 from hedgerow.api.outcomes import Commit
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
-from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.commits import Commits
@@ -42,11 +40,6 @@ _CUT_OFF = "it cannot reach the leader of the refs, or the objects of most zones
 _LAND = Method[tuple[str, Proposal], Commit | None]("home", "land")
 QUEUES = Method[None, dict[str, int]]("home", "queues")
 """The commits that wait for each branch."""
-
-
-def candidates(cluster: Cluster, name: str) -> list[Node]:
-    """The nodes that may take on a named job, in order. Those without data have the quietest links, and come first."""
-    return sorted(Peers.ranked(name, cluster.nodes), key=lambda node: (node.storage or node.index, node.refs))
 
 
 class ClusterCommitter:

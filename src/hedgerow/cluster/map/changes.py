@@ -1,5 +1,6 @@
 """Each way in which one map follows another. Only an operator's `reshaped` can lower f."""
 
+import itertools
 import random
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
@@ -8,10 +9,45 @@ from msgspec.structs import replace
 
 from hedgerow.cluster.map.record import Layout, Machine, Map, State
 from hedgerow.cluster.map.rows import rearranged
+from hedgerow.cluster.settings.config import ROLES
 from hedgerow.errors import InvalidInput
 
+REPLACED = "+replaced"
+"""Ends the name of a machine whose successor has its old one."""
 _MOST_COST = 2.15
 """Times an object's size. A new k moves everything, so the old is kept up to this. Padding must fit under 2.2."""
+
+
+class WeakerPromise(InvalidInput):
+    """The change needs an operator's consent."""
+
+
+def founded(first: Map, origin: str) -> Map:
+    return replace(first, version=1, origin=origin)
+
+
+def coded_from_the_start(first: Map) -> Map:
+    """For a cluster that has no objects yet, and so nothing to move."""
+    moving = reshaped(first)
+    return replace(moving, version=first.version, layouts=(replace(moving.layout, since=1),))
+
+
+def is_in_shape(map: Map) -> bool:
+    """False if `reshaped` would part zones or change the code, as it may for a cluster of 0.6.0."""
+    machines = _parted(map, map.machines)
+    return machines == map.machines and _code(map, machines) == (map.layout.f, map.layout.k)
+
+
+def invited(map: Map, new: Sequence[Machine]) -> Map:
+    """Record machines that may not run yet. Puts would wait for them, if they were given a share now."""
+    reshaped(map, new)  # So that they are refused now, if ever.
+    return _next(map, machines=_with_machines(map, [replace(it, state="joining") for it in new], {}))
+
+
+def admitted(map: Map) -> Map:
+    """Begin the move that gives the joining machines their share."""
+    joining = [replace(it, state="active") for it in map.machines if it.state == "joining"]
+    return reshaped(replace(map, machines=tuple(it for it in map.machines if it.state != "joining")), joining)
 
 
 def reshaped(
@@ -20,20 +56,46 @@ def reshaped(
     """Begin a move to the f and k that suit the machines. With none named, it codes a store of whole copies."""
     if any(bool(it.zone) != map.zones_are_declared for it in add):
         raise InvalidInput("a new machine must name a zone if the others do, and only then")
-    machines = _with_machines(map, add, dict.fromkeys(retire, "retiring"))
-    if not map.zones_are_declared:
-        machines = tuple(replace(it, zone=it.id) for it in machines)
+    states: dict[str, State] = {
+        id: "retired" if _machine(map, id).state == "joining" else "retiring" for id in retire
+    }
+    machines = _with_machines(map, add, states)
+    if not add and set(states.values()) == {"retired"}:
+        return _next(map, machines=machines)
+    f, k = _code(map, machines := _parted(map, machines))
+    moving = _moving(map, machines, f, k)
+    if f < map.layout.f and not may_lower_f:
+        raise WeakerPromise(f"the cluster would survive {f} failure{'s' * (f != 1)}, and not {map.layout.f}")
+    return moving
+
+
+def _parted(map: Map, machines: tuple[Machine, ...]) -> tuple[Machine, ...]:
+    """Unless zones are declared, each machine gets its own. A voter is the one that keeps the name."""
+    if map.zones_are_declared:
+        return machines
+    used = {it.zone for it in machines}
+    unused = (zone for number in itertools.count(1) if (zone := f"zone{number}") not in used)
+    zones: dict[str, str] = {}
+    for it in sorted(machines, key=lambda it: it.id not in map.voters):
+        if it.storage and it.state in ("active", "dead"):
+            zones[it.id] = it.zone if it.zone and it.zone not in zones.values() else next(unused)
+    return tuple(replace(it, zone=zones.get(it.id, it.zone)) for it in machines)
+
+
+def _code(map: Map, machines: tuple[Machine, ...]) -> tuple[int, int]:
+    """The f and the k that suit them."""
     count = len({it.zone for it in machines if it.storage and it.state in ("active", "dead")})
     f, k = max(count - 1, 0) // 2, map.layout.k
-    if f < map.layout.f and not may_lower_f:
-        raise InvalidInput(f"the cluster would survive {f} failures, and not {map.layout.f}")
     is_kept = k + f < count and (k + f) / k <= _MOST_COST
-    return _moving(map, machines, f, k if is_kept else max(f, 1))
+    return f, k if is_kept else max(f, 1)
 
 
 def replaced(map: Map, id: str, new: Machine) -> Map:
-    """Begin a move in which the new machine takes the old one's zone and positions."""
-    old = _machine(map, id)
+    """Begin a move in which the new machine takes the old one's zone and positions. It may take its name too."""
+    if (old := _machine(map, id)).state not in ("active", "dead"):
+        raise InvalidInput(f"{old.name} is {old.state}, and has no place that another could take")
+    if old.name == new.name:
+        map = _with_machine(map, replace(old, name=id + REPLACED))
     machines = _with_machines(map, [replace(new, zone=old.zone, storage=old.storage)], {id: "retiring"})
     if id not in map.layout.machines:
         return _moving(map, machines, map.layout.f, map.layout.k)
@@ -41,10 +103,16 @@ def replaced(map: Map, id: str, new: Machine) -> Map:
     return _with_layout(map, machines, replace(map.layout, since=map.version + 1, machines=ids))
 
 
+def moved(map: Map, id: str, host: str, port: int) -> Map:
+    """The same machine, with its disk, at this address."""
+    there = _with_machine(map, replace(_machine(map, id), host=host, port=port))
+    return map if there == map else _next(there)
+
+
 def marked(map: Map, id: str, *, is_dead: bool) -> Map:
     """Begin a move that does without a machine, or takes it back. While rows are short, puts have fewer pieces."""
-    if (old := _machine(map, id)).state == "retiring":
-        raise InvalidInput(f"{old.name} is retiring")
+    if (old := _machine(map, id)).state not in ("active", "dead"):
+        raise InvalidInput(f"{old.name} is {old.state}")
     return _moving(
         map, _with_machines(map, (), {id: "dead" if is_dead else "active"}), map.layout.f, map.layout.k
     )
@@ -86,6 +154,10 @@ def _machine(map: Map, id: str) -> Machine:
     raise InvalidInput(f"the cluster has no machine {id}")
 
 
+def _with_machine(map: Map, changed: Machine) -> Map:
+    return replace(map, machines=tuple(changed if it.id == changed.id else it for it in map.machines))
+
+
 def _with_machines(map: Map, add: Sequence[Machine], states: Mapping[str, State]) -> tuple[Machine, ...]:
     changed = {id: replace(_machine(map, id), state=state) for id, state in states.items()}
     machines = [changed.get(it.id, it) for it in map.machines]
@@ -93,9 +165,8 @@ def _with_machines(map: Map, add: Sequence[Machine], states: Mapping[str, State]
         if any(it.id == new.id for it in machines):
             raise InvalidInput(f"the id of {new.name} has been used: a machine joins with an empty folder")
         for it in machines:
-            if it.state in ("active", "dead") and (
-                it.name == new.name or (it.host, it.port) == (new.host, new.port)
-            ):
+            is_there = it.stays and it.host == new.host and abs(it.port - new.port) < len(ROLES)
+            if is_there or (it.state != "retired" and it.name == new.name):
                 raise InvalidInput(f"{new.name} has the name or the address of {it.name}")
         machines.append(new)
     return tuple(machines)

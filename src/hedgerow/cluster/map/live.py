@@ -1,13 +1,14 @@
 """The newest map that one process knows of, and its machines as nodes to call. All I/O is its `Source`'s."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import NoReturn, Protocol, TypeVar
+from typing import Any, NoReturn, Protocol, TypeVar
 
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
+from hedgerow.util.tasks import abandon
 
 T = TypeVar("T")
 
@@ -44,7 +45,7 @@ class LiveMap:
         self.source = source
         self.on_change: list[Callable[[Map], None]] = []
         self._me = me
-        self._seeds = {node.id: node for node in cluster.nodes}
+        self._seeds = {node.id: node for node in (*cluster.nodes, me)}
         self._changed = asyncio.Event()
         self._adopt(map)
 
@@ -78,7 +79,7 @@ class LiveMap:
 
     def offer(self, map: Map) -> None:
         """Take a stored map, if it is newer."""
-        if map.version > self.map.version:
+        if map.follows(self.map):
             self._adopt(map)
             changed, self._changed = self._changed, asyncio.Event()
             changed.set()
@@ -119,6 +120,26 @@ class LiveMap:
             with suppress(Unavailable):
                 await self.fresh()
             await asyncio.sleep(FOLLOW_SECONDS)
+
+    async def run_with(
+        self, part: Callable[[], T | None], job: Callable[[T], Coroutine[Any, Any, object]]
+    ) -> NoReturn:
+        """Run a job for the `part` that the map gives this node, if any, and start it again if that changes."""
+        while True:
+            given = part()
+            tasks: list[asyncio.Task[object]] = [asyncio.create_task(self._other_than(given, part))]
+            tasks += [] if given is None else [asyncio.create_task(job(given))]
+            try:
+                for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    task.result()
+                await tasks[0]
+            finally:
+                abandon(tasks)
+                await asyncio.wait(tasks)
+
+    async def _other_than(self, given: T, part: Callable[[], T]) -> None:
+        while part() == given:
+            await self._changed.wait()
 
     def _adopt(self, map: Map) -> None:
         """The map is set last, so that a thread finds a node for each id in the one that it has read."""

@@ -17,8 +17,11 @@ if TYPE_CHECKING:
 SLOTS = 4096
 _LEAST_OWNERS = 3
 
-State: TypeAlias = Literal["active", "dead", "retiring", "retired"]
-"""Only the active are in new rows. A dead machine may return. A retired one's id is barred, and its word ignored."""
+State: TypeAlias = Literal["joining", "active", "dead", "retiring", "retired"]
+"""Only the active are in new rows. A joining machine is given nothing until it runs, and a dead one may return.
+
+A retired one's id is barred, and its word ignored.
+"""
 
 
 class Machine(msgspec.Struct, frozen=True):
@@ -31,6 +34,10 @@ class Machine(msgspec.Struct, frozen=True):
     zone: str
     storage: bool = True
     state: State = "active"
+
+    @property
+    def stays(self) -> bool:
+        return self.state not in ("retiring", "retired")
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -86,6 +93,19 @@ class Map(msgspec.Struct, frozen=True):
     """Puts use the last. There are older ones during a move: several, if a change came in the middle of it."""
     watermark: int = 0
     """During a move, every object of an epoch below this is covered in the last layout."""
+    origin: str = ""
+    """It is drawn when the first map is stored. The versions of two origins say nothing of each other."""
+
+    def follows(self, known: "Map") -> bool:
+        """Whether one who reads this map from the refs must give up the `known` one."""
+        return self.version > known.version or self.origin not in ("", known.origin)
+
+    def machine(self, id: str) -> Machine | None:
+        return next((it for it in self.machines if it.id == id), None)
+
+    def named(self, name: str) -> Machine | None:
+        """Among those that are not retired."""
+        return next((it for it in self.machines if it.name == name and it.state != "retired"), None)
 
     @property
     def layout(self) -> Layout:
@@ -102,7 +122,9 @@ class Map(msgspec.Struct, frozen=True):
 
     def zones(self) -> dict[str, str]:
         """By id, for each machine that may hold something."""
-        return {it.id: it.zone for it in self.machines if it.storage and it.state != "retired"}
+        return {
+            it.id: it.zone for it in self.machines if it.storage and it.state not in ("joining", "retired")
+        }
 
     def wanted_voters(self) -> tuple[str, ...]:
         """One machine of each zone, among those that stay: a living one first, and then one that votes already."""

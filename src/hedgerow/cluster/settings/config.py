@@ -68,6 +68,14 @@ class Node(msgspec.Struct, frozen=True):
     def __hash__(self) -> int:
         return hash(self.id)
 
+    @property
+    def serial(self) -> str:
+        """What follows the name in the id of a machine that was added.
+
+        Callers give it with the secret, so a machine never answers for an earlier one at its address.
+        """
+        return self.id.partition("+")[2]
+
     def address(self, role: Role) -> str:
         """`host:port`, as it is written in a URL."""
         host = f"[{self.host}]" if ":" in self.host else self.host

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
 import uvloop
 
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.front.clock import clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
@@ -22,7 +22,7 @@ from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.indexing.copying import run_handlers
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, candidates, log_entries
+from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
@@ -71,7 +71,7 @@ async def run_front(
     await when_available(watcher.check_disk, front.refuse)
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
     engine = await open_engine(cluster, me, peers, refs, watcher, cache_bytes, front.refuse)
-    engine.answers.board = ClusterBoard(cluster, peers)
+    engine.answers.board = ClusterBoard(peers)
     engine.commits.packs.move_seconds = MOVE_SECONDS
     engine.recall.seconds = RECALL_SECONDS
     front.start(engine)
@@ -101,7 +101,7 @@ async def run_index(
 async def run_home(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
+    runs, metrics = RunHome(me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     objects = open_objects(cluster, me, peers)
 
@@ -145,7 +145,7 @@ async def run_keeper(
         if engine.role:  # The process starts again when the restore ends.
             return
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
-        await asyncio.gather(maintain(engine, candidates(cluster, "\tcollector").index(me)), *bundling)
+        await asyncio.gather(maintain(engine, candidates(cluster.nodes, "\tcollector").index(me)), *bundling)
 
     async def maintain(engine: Engine, rank: int) -> None:
         # Before an epoch passes, which would hide that the refs have gone back in time.
