@@ -194,7 +194,6 @@ def test_harmful_changes_are_refused():
         "must name a zone": lambda: changes.reshaped(zoned(9, 3), [machine(9)]),
         "is retiring": lambda: changes.marked(retiring, "m4", is_dead=False),
         "the address of m1": lambda: changes.reshaped(growing, [Machine("x", "m1", "h", 1, "")]),
-        "one at a time": lambda: changes.with_voters(growing, [*map.voters, "m5", "m6"]),
         "still votes": lambda: changes.finished(retiring),
         "too few zones vote": lambda: changes.finished(growing),
         "only rises": lambda: changes.advanced(changes.advanced(growing, 5), 4),

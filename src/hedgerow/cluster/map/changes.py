@@ -118,11 +118,9 @@ def marked(map: Map, id: str, *, is_dead: bool) -> Map:
     )
 
 
-def with_voters(map: Map, voters: Collection[str]) -> Map:
-    """One at a time, so that any majority of the old voters meets any of the new."""
-    if len(set(voters) ^ set(map.voters)) != 1 or not voters:
-        raise InvalidInput("voters change one at a time, and one must stay")
-    return _next(map, voters=tuple(sorted({_machine(map, id).id for id in voters})))
+def with_voters(map: Map, voters: Collection[str], term: int = 0) -> Map:
+    """For the journal's leader, once they are in force."""
+    return _next(map, voters=tuple(sorted(voters)), voters_term=term)
 
 
 def with_index(map: Map, copies: Sequence[Sequence[str]]) -> Map:

@@ -86,7 +86,7 @@ class Map(msgspec.Struct, frozen=True):
     zones_are_declared: bool
     """If not, machines fail singly, and any that share a zone are parted at the next `reshaped`."""
     voters: tuple[str, ...]
-    """The ids of those that vote in the journal. One that has yet to become a voter is a learner."""
+    """The ids of those that vote in the journal. Its leader brings them to `wanted_voters`, and notes each step."""
     index: tuple[tuple[str, ...], ...]
     """For each copy of the index, the ids of the machines among which its slots are dealt, in order."""
     layouts: tuple[Layout, ...]
@@ -95,6 +95,8 @@ class Map(msgspec.Struct, frozen=True):
     """During a move, every object of an epoch below this is covered in the last layout."""
     origin: str = ""
     """It is drawn when the first map is stored. The versions of two origins say nothing of each other."""
+    voters_term: int = 0
+    """A term in which the journal had committed the last change of voters. No journal that ends earlier may lead."""
 
     def follows(self, known: "Map") -> bool:
         """Whether one who reads this map from the refs must give up the `known` one."""
