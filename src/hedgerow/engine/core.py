@@ -15,6 +15,7 @@ from hedgerow.engine.coordination.answers import Answers, MemoryBoard
 from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.lookups import Lookups
+from hedgerow.engine.data.memo import Facts, Serials
 from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.data.segment_log import Fence, Log, Upstream
 from hedgerow.engine.data.segments import Segments
@@ -89,6 +90,9 @@ class Engine:
     committer: Committer
     bundles: Bundles
     views: Cache[Version]
+    leaves: Serials
+    states: Facts
+    """Those that views have checked, by the serial of their leaf and their place in it."""
     tables: SortedTables
     merged: Cache[Fence]
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
@@ -139,6 +143,8 @@ class Engine:
             committer(LocalCommitter(refs, commits, recall := Recall(), errands := Errands())),
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
+            Serials(cache_bytes // 32),
+            Facts(np.int64, cache_bytes // 8),
             SortedTables(objects, cache_bytes // 16),
             Cache(_MERGES_REMEMBERED),
             Answers(MemoryBoard(0), cache_bytes // 32),

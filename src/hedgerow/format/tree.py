@@ -3,7 +3,7 @@
 Nodes come from the caller's `Nodes`; nothing here does I/O.
 """
 
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from itertools import groupby
 from typing import NamedTuple, Protocol
 
@@ -80,18 +80,6 @@ async def differing_leaves(
             nodes, child, _child(other, slot), height - 1, index << FANOUT_BITS | slot
         )
     return found
-
-
-async def leaf_rows(
-    nodes: Nodes, root: Pointer | None, height: int = HEIGHT, index: int = 0
-) -> AsyncIterator[tuple[int, int]]:
-    """Each leaf that has rows, with how many. No leaf is loaded."""
-    for slot, (child, rows) in (await nodes.inner(root)).children.items():
-        if rows and height == 1:
-            yield index << FANOUT_BITS | slot, rows
-        elif rows:
-            async for found in leaf_rows(nodes, child, height - 1, index << FANOUT_BITS | slot):
-                yield found
 
 
 def by_leaf(states: Mapping[int, int]) -> dict[int, dict[int, int]]:

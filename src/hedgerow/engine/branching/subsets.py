@@ -22,7 +22,7 @@ from hedgerow.engine.landing.batch import TICK, clock_after
 from hedgerow.engine.notes import repeats
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
-from hedgerow.engine.reading.views import held_positions
+from hedgerow.engine.reading.scan_order import held_positions
 from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, claimed_addresses, grouped
 from hedgerow.format.pack import Node, Pointer, StoredCommit

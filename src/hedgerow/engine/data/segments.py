@@ -62,11 +62,11 @@ class Segments:
         """What reads took from many small segments, by the addresses and the columns."""
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool], int] = {}
         self._kinds: list[Kind] = []
-        self.kinds = Memo(partial(self._facts, self._kind), np.int32)
+        self.kinds = Memo(partial(self._facts, self._kind), np.int32, cache_bytes // 12)
         """A number for each `Kind`."""
-        self.widths = Memo(partial(self._facts, _width), np.uint32)
+        self.widths = Memo(partial(self._facts, _width), np.uint32, cache_bytes // 12)
         """The bytes that a segment has for each position, on average."""
-        self.sizes = Memo(partial(self._facts, attrgetter("size")), np.uint32)
+        self.sizes = Memo(partial(self._facts, attrgetter("size")), np.uint32, cache_bytes // 12)
         self.uneven = Memo(self._are_uneven, np.uint8)
         """1 for a segment that may have rows far larger than its mean."""
 

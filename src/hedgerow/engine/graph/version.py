@@ -179,13 +179,6 @@ class Version:
         found = await map_eagerly(compare, await self.leaves_apart(other), 8)
         return Difference(*np.concatenate([np.zeros((3, 0), np.int64), *found], axis=1))
 
-    async def leaf_rows(self) -> dict[int, int]:
-        """How many rows each leaf holds, in order, for those that hold any."""
-        rows = {index: count async for index, count in tree.leaf_rows(self.nodes, self.base.root)}
-        for index in self.tail_by_leaf:
-            rows[index] = int((await self.leaf(index) & ROWS).sum())
-        return {index: rows[index] for index in sorted(rows) if rows[index]}
-
     async def live(self, flags: int = LIVE) -> AsyncIterator[tuple[I64, I64]]:
         """The numbers and states of all the live segments, or of those with any of `flags`, a leaf at a time."""
         leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self.tail_by_leaf}

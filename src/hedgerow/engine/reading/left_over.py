@@ -9,7 +9,7 @@ from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.reading.views import addresses_at
+from hedgerow.engine.reading.scan_order import addresses_at
 from hedgerow.format.claims import I64, claim_ids
 
 _NAME = "duration"  # of both the column and the key

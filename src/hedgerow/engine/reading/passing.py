@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncIterator
 from functools import lru_cache
-from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
@@ -16,8 +15,8 @@ from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import reads
+from hedgerow.engine.reading.scan_order import held_positions, leaves, within
 from hedgerow.engine.reading.selection import select
-from hedgerow.engine.reading.views import held_positions
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import bits
 from hedgerow.filters.filter import Filter
@@ -119,9 +118,8 @@ async def locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
     masked = np.flatnonzero(await version.states(numbers) & MASKED)
     for number, own in grouped(numbers[masked]):
         positions[masked[own]] = (await held_positions(version, number)).searchsorted(positions[masked[own]])
-    leaves = await version.leaf_rows()
-    before = dict(zip(leaves, accumulate(leaves.values(), initial=0), strict=False))
-    for index, own in grouped(numbers >> tree.LEAF_BITS):
-        rows = await version.leaf(index) & ROWS
-        positions[own] += (np.cumsum(rows) - rows)[numbers[own] & tree.LEAF_MASK] + before[index]
+    indexes = numbers >> tree.LEAF_BITS
+    async for index, held in leaves(version, lambda each: len(indexes[within(indexes, each.leaves)]) > 0):
+        rows, at = await version.leaf(index) & ROWS, within(indexes, range(index, index + 1))
+        positions[at] += (np.cumsum(rows) - rows)[numbers[at] & tree.LEAF_MASK] + held.start
     return positions

@@ -15,8 +15,8 @@ from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.reading import selection
+from hedgerow.engine.reading.scan_order import addresses_at, leaves
 from hedgerow.engine.reading.selection import select
-from hedgerow.engine.reading.views import addresses_at
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
@@ -195,18 +195,15 @@ async def missing_in(
 async def _segments(version: Version, start: int, stop: int) -> I64:
     """The first segments that hold these rows: their numbers, starts and stops, and all their rows."""
     found = [np.zeros((4, 0), np.int64)]
-    before = listed = 0
-    for index, count in (await version.leaf_rows()).items():
-        if before >= stop or listed >= _PIECES_A_PAGE:
+    listed = 0
+    async for index, held in leaves(version, lambda each: each.rows.start < stop and start < each.rows.stop):
+        rows = await version.leaf(index) & ROWS
+        firsts = np.cumsum(rows) - rows + held.start
+        starts, stops = np.clip(start - firsts, 0, rows), np.clip(stop - firsts, 0, rows)
+        at = np.flatnonzero(starts < stops)
+        found.append(np.stack([at + (index << tree.LEAF_BITS), starts[at], stops[at], rows[at]]))
+        if (listed := listed + len(at)) >= _PIECES_A_PAGE:
             break
-        if before + count > start:
-            rows = await version.leaf(index) & ROWS
-            firsts = np.cumsum(rows) - rows + before
-            starts, stops = np.clip(start - firsts, 0, rows), np.clip(stop - firsts, 0, rows)
-            at = np.flatnonzero(starts < stops)
-            found.append(np.stack([at + (index << tree.LEAF_BITS), starts[at], stops[at], rows[at]]))
-            listed += len(at)
-        before += count
     return np.concatenate(found, axis=1)[:, :_PIECES_A_PAGE]
 
 
