@@ -105,19 +105,11 @@ def test_keys_for_the_place_that_it_left_then_wait_for_its_return(store, source,
     assert keys(store, into) == {"moved": (1, 3), "fixed": (2, 4)}
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "main",
-        pytest.param(
-            "subset",
-            marks=pytest.mark.xfail(strict=True, raises=Conflict, reason="it has not seen the revert"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("source", ["main", "subset", "team"])
 def test_what_a_merged_fork_of_format_2_reverted_is_not_withdrawn(tmp_path, source):
     store = unpacked("v2-forked", tmp_path)
     store.pin("main", "subset", where="id != 'a'")
+    store.merge("subset", store.create_branch("team").name)
     rerun = store.create_branch("rerun", source)
     with pytest.raises(Conflict, match="'z' was withdrawn"):
         rerun.import_rows({"id": ["z"], "text": ["right"]})

@@ -8,6 +8,7 @@ message, or by the hash of its request. Any other put counts as a write, which i
 
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -26,6 +27,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_hash
 from hedgerow.format.segment import Segment
 from hedgerow.format.states import SEEN
+from hedgerow.storage.objects import Absent
 
 REVERT_MESSAGE = re.compile("Revert [0-9a-f]{50}")
 
@@ -67,20 +69,41 @@ def _undated(steps: list[Step]) -> I64:
 async def _step(
     engine: Engine, version: Version, at: I64, numbers: I64, producer: str, columns: list[str]
 ) -> Step:
+    """A version that got a cell through a subset has not seen its makers, so any commit's segments are asked."""
     times: dict[bytes, int] = {}
-    entries = await engine.segments.entries(numbers[await version.states(numbers) & SEEN != 0].tolist())
-    for number, entry in sorted(entries.items()):
-        if entry.producer == producer:
-            now = int((await engine.times.of(np.array([number])))[0])
-            written = now * await _may_be_write(engine, entry, columns[0])
-            stored = await engine.segments.read(entry, dict.fromkeys(columns, pa.binary()))
-            made = {bytes.fromhex(entry.object)[REMOVED_BYTES - NAME_BYTES :]: now}  # A bare replacement's.
-            for names, removals in set(zip(*(stored[name].tolist() for name in columns), strict=True)):
-                new = {each for each in _endings(removals) if each not in times}
-                made |= dict.fromkeys(new, now)
-                made |= {each: made.get(each, 0) if new else written for each in _endings(names)}
-            times |= {each: time for each, time in made.items() if each not in times}
+    seen = await engine.segments.entries(numbers[await version.states(numbers) & SEEN != 0].tolist())
+    for number, entry in sorted((await engine.log.get(numbers.tolist())).items()):
+        if entry.producer != producer:
+            continue
+        if number in seen:
+            times = await _made_by(engine, number, entry, columns, times) | times
+            continue
+        with suppress(Absent):  # It is garbage, which made nothing that a commit has.
+            if await _is_written_by_format_2(engine, number, entry):
+                times = await _made_by(engine, number, entry, columns, times) | times
     return Step(at, [], partial(_dated, times))
+
+
+async def _is_written_by_format_2(engine: Engine, number: int, entry: Segment) -> bool:
+    if (header := await engine.segments.header(entry)).version > 2:
+        return False
+    (stored,) = await engine.read_settled([OP + header.op_id])
+    return stored is not None and number in decode(stored, type=OpRecord).segments
+
+
+async def _made_by(
+    engine: Engine, number: int, entry: Segment, columns: list[str], earlier: Mapping[bytes, int]
+) -> dict[bytes, int]:
+    """The time of each ending in a segment, if it is the first to have that."""
+    now = int((await engine.times.of(np.array([number])))[0])
+    written = now * await _may_be_write(engine, entry, columns[0])
+    stored = await engine.segments.read(entry, dict.fromkeys(columns, pa.binary()))
+    made = {bytes.fromhex(entry.object)[REMOVED_BYTES - NAME_BYTES :]: now}  # A bare replacement's.
+    for names, removals in set(zip(*(stored[name].tolist() for name in columns), strict=True)):
+        new = {each for each in _endings(removals) if each not in earlier}
+        made |= dict.fromkeys(new, now)
+        made |= {each: made.get(each, 0) if new else written for each in _endings(names)}
+    return made
 
 
 async def _may_be_write(engine: Engine, entry: Segment, column: str) -> bool:
