@@ -17,8 +17,18 @@
 
 A revert leaves the importer's values of audio that its commit brought. They follow from that audio, so they are right whenever it returns, and a rerun restores nothing.
 The first draft left them only where the row left too. In 2 of 40 random histories a merge had brought a hidden value, and its revert on the other branch took a length that showed.
-The second left every value of the producer `import`, so a length that someone had replaced by hand, or any other key under that name, came back with the rerun. Now only a first `duration` or `time_columns` stays, and the rerun replaces one that differs.
-That is an exception to the law that a revert takes back all that its commit brought. Without it the rerun would restore values, and a protected trunk would refuse its merge. For the same reason a plain rerun does not restore what a revert of 0.6.0 took.
+The second left every value of the producer `import`, so a length that someone had replaced by hand, or any other key under that name, came back with the rerun. The third left any first `duration` or `time_columns`, and so one that someone had attached, which broke law 6.
+Now only a value that the importer stored together with its row stays. It is part of that audio, like the payload's bytes, which a corrected row also brings back with no restore.
+`tests/corpus/test_lengths_against_model.py` holds the store to the audit's model with the length as the payload, and the laws' witness attaches `import/duration` as it does any key.
+
+| why not revert it as any key | by reading |
+| --- | --- |
+| The corrected rerun is made on a new, empty branch, after the revert | Its merge is a `Conflict`, since a removal would take the very value that it wrote later. But a revert must not stop a corrected rerun. |
+| It is made first, and the old merge is then reverted to make room | Its rows arrive with every length suppressed, and a filter on the length drops them. |
+
+One trace remains: a row that Python imports under the same id, with the very same audio, shows the length that was measured for it.
+
+A revert by 0.6.0 did take lengths. A plain import's new row now restores them, and its merge needs no right to replace for that. `enrich` could restore them there anyway.
 
 The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report leaves them out.
 6,000 clips of 54 KB took 3.8 and 3.2 s against 0.6.0's 5.0 and 3.2, and their rerun 2.8 and 3.1 s against 2.9 and 2.4, on three busy cores.

@@ -8,7 +8,6 @@ from corpora import Lab, encode, jsonl, ramp, wav, write
 
 from hedgerow import Conflict, InvalidInput, NotFound, OpIdReused
 from hedgerow.corpus import import_corpus, writes
-from hedgerow.engine.drafting import measures
 from hedgerow.service.messages import ImportRows
 
 KEY = "import/duration"
@@ -67,9 +66,8 @@ def test_a_revert_takes_back_what_someone_attached_under_the_importers_name(stor
     load("id,wav,text\na,r.wav,helo\n", n.job)
     job.attach("import", {"id": ["a"], "duration": [99.0], "note": ["junk"]}, replace=True)
     store.revert(store.merge(n.job, n.main).id, n.main)
-    load(table := "id,wav,text\na,r.wav,hello\n", n.main)
-    assert rows(store, n.main)["a"].keys().isdisjoint([KEY, "import/note"])
-    load(table, n.main, replace=True)
+    load("id,wav,text\na,r.wav,hello\n", n.main)
+    assert "import/note" not in rows(store, n.main)["a"]
     assert rows(store, n.main)["a"][KEY] == 4
 
 
@@ -79,13 +77,17 @@ def test_a_corrected_rerun_records_its_own_time_columns(store, n, load):
     assert rows(store, n.main)["a"]["import/time_columns"] == "b,f"
 
 
-@pytest.mark.xfail(strict=True, reason="only --replace restores what a revert of release 0.6.0 took")
-def test_a_corrected_rerun_has_the_lengths_that_an_old_revert_took(tmp_path, monkeypatch):
-    lab = Lab(tmp_path)
-    lab.load({"t.csv": "id,wav,text\na,r.wav,helo\n", "r.wav": wav(0, 4)})
-    monkeypatch.setattr(measures, "_MEASURED", ())
-    lab.store.revert(lab.report.commit, "main")
-    assert lab.load({"t.csv": "id,wav,text\na,r.wav,hello\n"})["a"].get(KEY) == 4
+def test_a_length_that_was_attached_stays_reverted_until_it_is_measured(store, n, load):
+    """Release 0.6.0 attached its lengths too."""
+    store.create_branch(n.main)
+    job, row = store.create_branch(n.job, n.main), {"id": ["a"], "payload": [wav(0, 4)]}
+    job.import_rows(row | {"text": ["helo"]})
+    job.attach("import", {"id": ["a"], "duration": [4.0]})
+    store.revert(store.merge(n.job, n.main).id, n.main)
+    store.create_branch(n.plain, n.main).import_rows(row | {"text": ["hello"]})
+    assert KEY not in rows(store, n.plain)["a"]
+    assert load("id,wav,text\na,r.wav,hello\n", n.main).notes == []
+    assert rows(store, n.main)["a"][KEY] == 4
 
 
 @pytest.mark.parametrize("size", [10, 6 << 20])

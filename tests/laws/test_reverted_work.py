@@ -29,8 +29,8 @@ class Teams:
     def change(self, head):
         rng, ids = self.rng, self.some(head)
         if ids and rng.random() < 0.45:
-            values = pa.table({"id": ids, "k": [rng.choice("xxy")] * len(ids)})
-            return self.witness.attach(head, rng.choice("pq"), values, replace=True)
+            values = pa.table({"id": ids, "duration": [rng.choice("xxy")] * len(ids)})
+            return self.witness.attach(head, rng.choice(["import", "q"]), values, replace=True)
         if ids and rng.random() < 0.2:
             return self.witness.import_rows(head, pa.table({"id": ids[:1], "note": ["fixed"]}), replace=True)
         if rng.random() < 0.8:

@@ -6,6 +6,7 @@ PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels")
 """They say which part of its payload a row stands for."""
 IMPORTER = "import"
 """The producer of the keys that `hedgerow import` measures. They follow from a row's payload and its place in that."""
+MEASURES = (f"{IMPORTER}/duration", f"{IMPORTER}/time_columns")
 SUPERSEDES = " supersedes"
 """After the name of such a key in a request, it names the flags of the values that replace any other."""
 

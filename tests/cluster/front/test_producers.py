@@ -131,3 +131,25 @@ def test_it_merges_the_corrected_rerun_of_a_reverted_import_with_its_lengths(roo
         merge = team.merge(job, n.main)
         assert root.snapshot(n.main).keys() == {"import/duration": 1, "score/k": 1}
         root.revert(merge.id, n.main)
+
+
+@pytest.mark.parametrize("is_reverted", [True, False])
+def test_it_restores_a_length_only_for_a_row_that_it_adds(root, team, n, tmp_path, is_reverted):
+    with wave.open(str(path := tmp_path / "clip.wav"), "wb") as clip:
+        clip.setparams((1, 2, 8000, 0, "NONE", ""))
+        clip.writeframes(bytes(16000))
+    job, length = root.create_branch(n.job, n.main), {"id": ["clip.wav"], "duration": [1.0]}
+    job.import_rows({"id": ["clip.wav"], "payload": [path.read_bytes()], "text": ["helo"]})
+    job.attach("import", length)
+    merge = root.merge(n.job, n.main)
+    if is_reverted:
+        root.revert(merge.id, n.main)
+        team.create_branch(n.rerun, n.main)
+        import_corpus(team, tmp_path, n.rerun)
+        team.merge(n.rerun, n.main)
+        assert root.snapshot(n.main).get(["clip.wav"])["import/duration"].to_pylist() == [1.0]
+    else:
+        by_the_other_team(root, n, n.detach, lambda on: on.detach("import"))
+        team.create_branch(n.rerun, n.main).attach("import", length, replace=True)
+        with pytest.raises(Unauthorized):
+            team.merge(n.rerun, n.main)

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.api.column_names import key_column
+from hedgerow.api.column_names import MEASURES, key_column
 from hedgerow.engine.cells import dating, namesakes, old_twins, reruns, value_revisions
 from hedgerow.engine.cells.earlier_values import Cells, Side
 from hedgerow.engine.cells.value_revisions import LINK, WHOLE, Revisions
@@ -362,7 +362,9 @@ class _Join:
             ~ruled.is_ours,
         )
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
-        self.draft.supersede(self.offer.producer, only_if=ruled.supersedes.any())
+        self.draft.supersede(
+            self.offer.producer, only_if=(ruled.supersedes & ~self._measures_new_row(at)).any()
+        )
         if source := self.offer.source:
             where = self.offer.producer, self.key, self.offer.rows[self.at[at]]
             await overruling.check_values(
@@ -374,6 +376,12 @@ class _Join:
         self.links[at[is_changed]] = links[is_changed]
         is_new = is_changed & ~is_theirs
         self.encoded.update(zip(at[is_new].tolist(), compress(ruled.encoded, is_new.tolist()), strict=True))
+
+    def _measures_new_row(self, at: I64) -> Mask:
+        """Whoever may add a row may give it its length, even one that a revert took from an earlier row."""
+        comes = self.sight.after[at] & ~self.sight.before[at] & self.takes_theirs[at] & ~self.ours.present[at]
+        found: Mask = comes & (key_column(self.offer.producer, self.key) in MEASURES)
+        return found
 
     def _refuse(self, at: I64, why: Refusal) -> None:
         draft, ours, theirs = self.draft, self.ours, self.theirs

@@ -1,9 +1,13 @@
-"""The keys that the importer measures. They land in the commit of their rows, so no kill or revert parts the two."""
+"""The keys that the importer measures. They land in the commit of their rows, so no kill or revert parts the two.
+
+A measure that landed with its row is part of that row's audio, and nobody's word. A revert takes it back as it does the
+payload, by taking the row, and whoever brings that audio again brings its measure.
+"""
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.api.column_names import IMPORTER, SUPERSEDES
+from hedgerow.api.column_names import IMPORTER, MEASURES, SUPERSEDES, key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.core import Engine
@@ -11,16 +15,23 @@ from hedgerow.engine.drafting import keys, moves, rows
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.rules.merge_rules import Policy
-from hedgerow.format.claims import I64, Mask
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    POSITION_MASK,
+    Mask,
+    claimed_addresses,
+    distinct,
+    grouped,
+)
 from hedgerow.format.segment import MAX_ROWS
-
-_MEASURED = ("duration", "time_columns")
 
 
 async def join(draft: Draft, measured: Intake, policy: Policy) -> None:
     """A null is no value. One that the branch has stays, unless the offer `SUPERSEDES` it.
 
-    A correction also restores those that were taken away. A plain import's new row replaces those that a revert left.
+    A correction also restores those that were taken away. A plain import's new row gets its own, whatever an
+    earlier row of that audio had.
     """
     engine, now, unchanged = draft.engine, await draft.so_far(), draft.counts.unchanged
     for start in range(0, len(measured.table), MAX_ROWS):
@@ -32,8 +43,8 @@ async def join(draft: Draft, measured: Intake, policy: Policy) -> None:
             is_new, is_over = ours[key] == 0, _flags(given[key + SUPERSEDES])
             if policy != "attach":
                 is_over[~is_new] |= ~await engine.segments.have_values(ours[key][~is_new])
-            elif len(left := np.flatnonzero(~is_new & np.isin(anchors, draft.moves.came))):
-                is_over[left] |= await engine.segments.have_values(ours[key][left])
+            else:
+                is_over |= np.isin(anchors, draft.moves.came)
             wanted: dict[Policy, np.ndarray] = {"attach": is_new, "replace": is_over & ~is_new}
             for how, which in wanted.items():
                 if len(at := np.flatnonzero(which & _flags(given[key].is_valid()))):
@@ -45,14 +56,24 @@ async def join(draft: Draft, measured: Intake, policy: Policy) -> None:
 
 
 async def stay(engine: Engine, producer: str, key: str, stored: I64) -> Mask:
-    """Which of these values of new audio a revert leaves with it, so that a corrected rerun need restore nothing.
-
-    One that replaced another is someone's word, and no measure.
-    """
+    """Which of these values of new audio are part of it. One that was attached, or replaced another, is not."""
     found = np.zeros(len(stored), bool)
-    if producer == IMPORTER and key in _MEASURED:
+    if key_column(producer, key) in MEASURES:
         async for at, each in value_revisions.read(engine.segments, [key], stored):
-            found[at] = each[key].is_first & (stored[at] != 0)
+            found[at] = await _came_with_rows(engine, each[key].origins() * each[key].is_first)
+    return found
+
+
+async def _came_with_rows(engine: Engine, origins: I64) -> Mask:
+    """Whether the operation that stored each of these values also stored its row."""
+    segments, found = engine.segments, np.zeros(len(origins), bool)
+    groups = {number: at for number, at in grouped(origins >> POSITION_BITS) if number}
+    for number, segment in (await segments.entries(list(groups))).items():
+        at, op_id = groups[number], (await segments.header(segment)).op_id
+        anchors = claimed_addresses(IMPORTER, await segments.claims(segment))[origins[at] & POSITION_MASK]
+        of_rows = await segments.entries(distinct(anchors >> POSITION_BITS).tolist())
+        headers = zip(of_rows, await segments.headers(of_rows.values()), strict=True)
+        found[at] = np.isin(anchors >> POSITION_BITS, [n for n, each in headers if each.op_id == op_id])
     return found
 
 
