@@ -46,8 +46,14 @@ _BATCH, _CUT, _VERSION = np.array(
 """Each is indexed by twist and attempt."""
 
 
-def _zipf(count: int) -> npt.NDArray[np.float64]:
+def zipf(count: int) -> npt.NDArray[np.float64]:
     return 1 / np.arange(1.0, count + 1) ** 1.2
+
+
+def draw(seed: np.uint64, count: int, weights: npt.ArrayLike) -> Indices:
+    """Choices by these weights. More of them begin with the same ones."""
+    bounds = np.cumsum(weights)
+    return np.searchsorted(bounds / bounds[-1], fractions(count_from(0, count), seed), side="right")
 
 
 def _sum_before_in_group(groups: Indices, sizes: Indices) -> Indices:
@@ -86,7 +92,7 @@ class Plan:
         self.size = math.ceil(rate * settings.window[1])
         self.kind = self._draw("kind", _KIND_WEIGHTS.get(settings.mix, _MIXED_KINDS))
         trunks = settings.teams or range(settings.trunks)
-        self.trunk = trunks.start + self._draw("trunk", _zipf(len(trunks)))
+        self.trunk = trunks.start + self._draw("trunk", zipf(len(trunks)))
         self.twist = self._draw("twist", _twist_weights(settings))
         self.kind = np.where(self.twist == Twist.REPLACES, self._draw("key", (0, 1, 1)), self.kind)
         self.cycles = _CYCLES[self.twist]
@@ -94,16 +100,14 @@ class Plan:
         self.start = (np.cumsum(self.cycles) - self.cycles) / rate
         """When the job should branch, in an open loop."""
 
-        family = self._draw("family", _zipf(FAMILIES)) * len(Kind) + self.kind
+        family = self._draw("family", zipf(FAMILIES)) * len(Kind) + self.kind
         first_slots = settings.blocks - settings.job_batches + 1  # so that a job has one producer
         version, self.slot = np.divmod(_sum_before_in_group(family, self.batches), first_slots)
         self.producer_code = version * FAMILIES * len(Kind) + family
         self._producers: dict[int, Producer] = {}
 
     def _draw(self, what: str, weights: npt.ArrayLike) -> Indices:
-        bounds = np.cumsum(weights)
-        draws = fractions(count_from(0, self.size), seed_of(self.settings.name(what)))
-        return np.searchsorted(bounds / bounds[-1], draws, side="right")
+        return draw(seed_of(self.settings.name(what)), self.size, weights)
 
     def producer(self, job: int) -> Producer:
         code = int(self.producer_code[job])

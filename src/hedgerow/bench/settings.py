@@ -33,6 +33,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     open_branches: int = 20
     saturate: int = 0
     """If not 0, this many workers run cycles back to back, and `rate` and `open_branches` are unused."""
+    age: int = 0
+    """If not 0, nothing is measured: the trunk of `base` is brought to this many jobs. See `ageing`."""
     twist_share: float = 0.01
     """The share of cycles that get each of: a resubmission, a duplicate and a conflict. Not on the bad day."""
     check_fraction: float = 1.0

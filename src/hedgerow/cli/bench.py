@@ -13,6 +13,7 @@ from typing import Any, get_args
 import click
 
 import hedgerow
+from hedgerow.bench.ageing.run import age
 from hedgerow.bench.calls import WrongAnswer
 from hedgerow.bench.data import Ids
 from hedgerow.bench.pool import run_apart
@@ -59,6 +60,13 @@ def _parse_name(_: click.Context, __: click.Parameter, name: str | None) -> str 
 @_setting("rows", click.IntRange(1), "Rows in the trunk at the start.")
 @click.option("--base", callback=_parse_name, help="Name the loaded rows, to reuse or grow them later.")
 @click.option("--load-only", "only_load", is_flag=True, help="Stop once the rows are loaded.")
+@click.option(
+    "--age",
+    type=click.IntRange(0),
+    default=0,
+    metavar="JOBS",
+    help="Measure nothing, but give the trunk of --base a history of this many jobs. It goes on from the last.",
+)
 @_setting("rate", _POSITIVE, "Cycles to start each second.")
 @_setting("seconds", _POSITIVE, "How long to measure.")
 @_setting("open-branches", click.IntRange(0), "Branches to keep open. Each waits this over the rate.")
@@ -122,6 +130,8 @@ def bench(
         raise click.UsageError("--cores needs --nodes")
     if machine[1] > 1 and not (store and name):
         raise click.UsageError("--machine needs --store and --run")
+    if machine[1] > 1 and options["age"]:
+        raise click.UsageError("--age runs on one machine")
     if ordered_ids:
         options["ids"] = "ordered"
     options["trunks"] = options["trunks"] or (LAB_TEAMS + 1 if options["mix"] == "lab-day" else 1)
@@ -132,6 +142,9 @@ def bench(
         with contextlib.ExitStack() as stack:
             target, token = (store, read_token(token_file)) if store else _start(stack, folder, nodes, cores)
             connect = partial(hedgerow.connect, target, token)
+            if settings.age:
+                (echo_json if as_json else click.echo)(run_apart(age, connect, settings))
+                return
             if only_load:
                 run_apart(load_only, connect, settings, machine[0])
                 return
