@@ -10,6 +10,8 @@
 A FLAC file that is cut in its last frame has all its frame headers, so that frame's checksum is tested. Files from ffmpeg and sox, also through pipes, were all judged rightly.
 FLAC that `ffmpeg -c copy` took out of a longer file keeps its source's total, and is reported too. libsndfile fails on it.
 
-**Not caught.** Ogg, AAC and AMR, which state no length. A recorded stream ends as a torn file does. What is left is measured, and libsndfile read half an Ogg file to that length.
+Ogg, AAC and AMR state no total, and were at first imported with what was left. But each page or frame states its size, so a file that ends inside one is reported.
+
+**Not caught.** A tear exactly between two pages or frames, which is how a live recording may end. What is left is valid audio, and is measured. Less than one AAC frame is not known to be audio.
 
 **Test.** `tests/corpus/test_corpus_cut_short.py`.

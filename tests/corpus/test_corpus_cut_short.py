@@ -30,9 +30,14 @@ def webm(is_live):
 
 
 MOVIE = box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 3000)))
-KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64", "W64")
+KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64", "W64", "OGG", "OGG OPUS")
+AAC = bytes.fromhex("fff16040015ffc000000") * 47
 CLIPS = {kind: encode(NOISE, *kind.split()) for kind in KINDS} | {
     "M4A": box(b"ftyp", b"M4A ") + MOVIE + box(b"mdat", bytes(3000)),
+    "AAC": AAC,
+    "tagged AAC": b"ID3\4\0\0\0\0\0\x10" + bytes(16) + AAC,
+    "AMR": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
+    "wide AMR": b"#!AMR-WB\n" + (b"\x04" + bytes(17)) * 150,
     "WebM": webm(is_live=False),
     "live WebM": webm(is_live=True),
 }
@@ -51,6 +56,14 @@ def test_a_whole_file_is_measured_and_a_short_one_is_reported(lab, kind):
     rows = lab.load({"a.wav": data, "b.wav": data[: len(data) // 2], "c.wav": data[:-5]})
     assert list(rows) == ["a.wav"] and rows["a.wav"]["import/duration"] == pytest.approx(3, abs=0.05)
     assert lab.complaints().count("cut short") == 2
+
+
+@pytest.mark.parametrize("kind", ["OGG", "OGG OPUS"])
+def test_an_ogg_file_is_short_anywhere_inside_a_page(kind):
+    data = CLIPS[kind]
+    whole = [size for size in range(5, len(data)) if not sound.is_cut_short(data[:size])]
+    assert all(data.startswith(b"OggS", size) for size in whole)
+    assert not sound.is_cut_short(data + b"TAG" + b"O" * 125)
 
 
 @pytest.mark.parametrize("corpus", CORPORA)

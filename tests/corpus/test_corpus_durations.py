@@ -89,8 +89,19 @@ def test_a_length_is_counted_and_a_rerun_corrects_one_taken_from_a_header(lab, c
 
 
 @pytest.mark.parametrize("data", [OPUS, VORBIS], ids=["Opus", "Vorbis"])
-def test_a_file_that_states_no_length_and_is_cut_short_has_the_length_that_is_left(lab, data):
-    assert 1 < lab.load({"a.wav": data[: len(data) * 2 // 3]})["a.wav"][KEY] < 5
+def test_a_recording_that_stops_after_a_whole_page_has_the_length_that_is_left(lab, data):
+    assert 1 < lab.load({"a.wav": data[: data.rindex(b"OggS", 0, len(data) * 2 // 3)]})["a.wav"][KEY] < 5
+
+
+def test_a_correction_measures_the_parts_of_recordings_that_were_found_by_name(lab):
+    stm = "r 1 ann 0.0 0.5 old\nr 1 ann 0.5 2.0 same\n"
+    rows = lab.load({"t.stm": stm, "r.wav": wav(0, 2)}, into="new", whole_recordings=True)
+    table = lab.store.snapshot("new").scan().read_all()
+    lab.store.create_branch("main").import_rows(table.select([c for c in table.column_names if "/" not in c]))
+    lab.store.branch("main").attach("p", {"id": list(rows), "k": [1, 1]})
+    found = lab.load({"t.stm": stm.replace("old", "same")}, whole_recordings=True, replace=True)
+    assert found == {sample: row | {"text": "same", "p/k": 1} for sample, row in rows.items()}
+    assert sorted(row[KEY] for row in found.values()) == [0.5, 1.5]
 
 
 def test_a_length_that_cannot_be_known_is_not_recorded(lab):

@@ -197,18 +197,21 @@ static Length stream_length(const Stream *stream) {
     return in_seconds(held > skip ? held - skip : 0, stream->end - skip, rate);
 }
 
-/* Streams that follow each other add up. Of those that run together, the first counts (RFC 3533, section 4). */
+/* Streams that follow each other add up. Of those that run together, the first counts (RFC 3533, section 4).
+ * A file is cut short if it ends inside a page or a packet. A live recording may lack the mark of its last page. */
 static Length ogg(Bytes data, int64_t size) {
     Stream stream = {0};
     double earlier = 0;
-    for (Bytes page = data, next, end = data + size; end - page >= 27; page = next) {
+    int is_short = 0;
+    for (Bytes page = data, next, due = data, end = data + size; page < end; page = next) {
         next = page + 1;
-        if (memcmp(page, "OggS", 5) || end - page < 27 + page[26]) continue;
+        if (end - page < 5 ? page != due || memcmp(page, "OggS", (size_t)(end - page)) : memcmp(page, "OggS", 5)) continue;
+        if ((is_short = end - page < 27 || end - page < 27 + page[26])) break;
         Bytes body = page + 27 + page[26];
         int64_t bytes = 0;
         for (Bytes each = page + 27; each < body; each++) bytes += *each;
-        if (bytes > end - body) return (Length){earlier + stream_length(&stream).held, 0}; /* cut short */
-        next = body + bytes;
+        if ((is_short = bytes > end - body)) break;
+        due = next = body + bytes;
         int opus = bytes >= 19 && !memcmp(body, "OpusHead", 8), vorbis = bytes >= 30 && !memcmp(body, "\x01vorbis", 7);
         if (page[5] & 2 && (opus || vorbis) && stream.packets != 1) {
             earlier += stream_length(&stream).held;
@@ -217,7 +220,7 @@ static Length ogg(Bytes data, int64_t size) {
         if (stream.head && !memcmp(page + 14, stream.first_page + 14, 4)) read_page(&stream, page);
     }
     Length last = stream_length(&stream);
-    return (Length){earlier + last.held, last.claimed};
+    return cut_short_if(is_short || stream.inside_packet, (Length){earlier + last.held, last.claimed});
 }
 
 /* The bytes of the Layer III frame that starts here, or 0 if no whole one does. */
@@ -274,10 +277,11 @@ static Length length_of(Bytes data, int64_t size) {
         if (tag >= size) return UNKNOWN;
         data += tag, size -= tag;
     }
+    if (size >= 5 && !memcmp(data, "OggS", 5)) return ogg(data, size);
     if (size < 44) return UNKNOWN;
     if (!memcmp(data, "RIFF", 4) && !memcmp(data + 8, "WAVE", 4)) return wav(data, size);
     if (!memcmp(data, "fLaC", 4)) return flac(data, size);
-    return memcmp(data, "OggS", 4) ? mp3(data, size) : ogg(data, size);
+    return mp3(data, size);
 }
 
 static PyObject *measure(PyObject *module, PyObject *args) {

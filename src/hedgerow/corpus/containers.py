@@ -6,6 +6,7 @@ import re
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 
 # A writer on a pipe cannot go back to fill in a size, and leaves one of about 2 GiB or more.
 PLACEHOLDER_BYTES = 0x7F000000
@@ -13,12 +14,14 @@ PLACEHOLDER_BYTES = 0x7F000000
 _WAVE64_DATA = re.escape(b"data" + bytes.fromhex("f3acd3118cd100c04f8edb8a"))
 _WMA, _WMA_PROPERTIES = b"\x30\x26\xb2\x75", bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365")
 _WEBM = b"\x1a\x45\xdf\xa3"
+_AAC, _AMR = b"\xff[\xf0\xf1\xf8\xf9]", b"#!AMR(-WB)?\n"
 _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
 _SCALE, _DURATION, _TIMESTAMP, _BLOCKS = 0x2AD7B1, 0x4489, 0xE7, (0xA1, 0xA3)
 
 
 def is_cut_short(data: memoryview) -> bool:
-    """Whether the file ends before the size that it states for its audio."""
+    """Whether the file ends before the size that it states for its audio, or for its last frame."""
+    data = _untagged(data)
     return any(len(data) < start + size for start, size in _stated(data) if size < PLACEHOLDER_BYTES)
 
 
@@ -48,10 +51,22 @@ def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
         yield from ((at, size) for name, at, size in _elements(data) if name in (_SEGMENT, *_BLOCKS))
     elif bytes(data[4:8]) == b"ftyp":
         yield from ((at, size) for name, at, size in _boxes(data) if name in (b"mdat", b"moov"))
+    elif re.match(_AAC, data):
+        yield from islice(_aac_frames(data), 1, None)  # Any bytes may start like one frame.
+    elif re.match(_AMR, data):
+        yield from _amr_frames(data)
+
+
+def _untagged(data: memoryview) -> memoryview:
+    """Without an ID3v2 tag, which many AAC files start with."""
+    if bytes(data[:3]) != b"ID3" or len(data) < 10:
+        return data
+    return data[(20 if data[5] & 16 else 10) + (data[6] << 21 | data[7] << 14 | data[8] << 7 | data[9]) :]
 
 
 def seconds_of(data: memoryview) -> float | None:
     """The length of the kinds that libsndfile does not open."""
+    data = _untagged(data)
     for magic, measure in _MEASURES.items():
         if re.match(magic, data, re.S):
             with suppress(struct.error, LookupError, ZeroDivisionError):
@@ -138,25 +153,33 @@ def _webm_seconds(data: memoryview) -> float:
     return (stated or 2 * last - before) * scale / 1e9
 
 
+def _aac_frames(data: memoryview) -> Iterator[tuple[int, int]]:
+    """The start and the size of each frame of an ADTS stream."""
+    at = 0
+    while at < len(data) and data[at] == 0xFF:
+        yield at, (size := max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF))
+        at += size
+
+
 def _aac_seconds(data: memoryview) -> float:
-    """Counts the frames of an ADTS stream, which hold blocks of 1,024 samples."""
+    """Its frames hold blocks of 1,024 samples."""
     rates = (96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350)
-    at = blocks = 0
-    while at + 7 <= len(data) and data[at] == 0xFF:
-        blocks += 1 + (data[at + 6] & 3)
-        at += max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF)
-    return 1024 * blocks / rates[data[2] >> 2 & 15]
+    return 1024 * sum(1 + (data[at + 6] & 3) for at, _ in _aac_frames(data)) / rates[data[2] >> 2 & 15]
+
+
+def _amr_frames(data: memoryview) -> Iterator[tuple[int, int]]:
+    """Each lasts 20 ms, and its size follows from its type (RFC 4867, 5.3)."""
+    is_wide = data[5] == ord("-")
+    sizes = (17, 23, 32, 36, 40, 46, 50, 58, 60, 5) if is_wide else (12, 13, 15, 17, 19, 20, 26, 31, 5, 0)
+    at = 9 if is_wide else 6
+    while at < len(data):
+        kind = data[at] >> 3 & 15
+        yield at, (size := 1 + (sizes[kind] if kind < len(sizes) else 0))
+        at += size
 
 
 def _amr_seconds(data: memoryview) -> float:
-    """Counts its frames of 20 ms, whose sizes follow from their types (RFC 4867, 5.3)."""
-    is_wide = data[5] == ord("-")
-    sizes = (17, 23, 32, 36, 40, 46, 50, 58, 60, 5) if is_wide else (12, 13, 15, 17, 19, 20, 26, 31, 5, 0)
-    at, frames = 9 if is_wide else 6, 0
-    while at < len(data):
-        kind = data[at] >> 3 & 15
-        at, frames = at + 1 + (sizes[kind] if kind < len(sizes) else 0), frames + 1
-    return frames / 50
+    return sum(1 for _ in _amr_frames(data)) / 50
 
 
 def _wma_seconds(data: memoryview) -> float:
@@ -169,7 +192,7 @@ def _wma_seconds(data: memoryview) -> float:
 _MEASURES = {
     b"....ftyp": _mp4_seconds,
     _WEBM: _webm_seconds,
-    b"\xff[\xf0\xf1\xf8\xf9]": _aac_seconds,
-    b"#!AMR(-WB)?\n": _amr_seconds,
+    _AAC: _aac_seconds,
+    _AMR: _amr_seconds,
     _WMA: _wma_seconds,
 }

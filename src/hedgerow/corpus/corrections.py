@@ -36,6 +36,7 @@ from hedgerow.corpus.payloads import digests
 from hedgerow.corpus.times import is_time, times_of
 from hedgerow.errors import InvalidInput
 
+_PLACING = (*PLACE_COLUMNS, *places.LENGTH_COLUMNS, "start", "channel")
 _ELSEWHERE = (
     "its audio is not where its path points, and a file that is only named like it replaces no payload; "
     "say where with --audio-root"
@@ -73,13 +74,18 @@ def without_guesses(
         theirs = present | held.removed_payloads(asked - present.keys())
         kept = [row for row in guesses if ids[row] in theirs]
         ours = digests(item.take(kept), corpus.bounds)
-        rows = held.last_seen({ids[row] for row in kept}, [])
-        starts = item.table["payload_start"].to_pylist() if "payload_start" in item.places else None
+        rows = held.last_seen({ids[row] for row in kept}, _PLACING)
+        placing = [name for name in item.table.column_names if name in _PLACING]
+        lines = list(cells_of(item.table.select(["id", *placing])))
         for at, row in enumerate(kept):
             is_same, is_present = ours.get(at) == theirs[ids[row]], ids[row] in present
-            is_part = {rows.get(ids[row], {}).get("payload_start"), starts and starts[row]} != {None}
-            if is_same and not (guesses[row].by_id and is_part):  # Sent again, it mends a lost payload.
-                continue
+            old, line = rows.get(ids[row], {}), lines[row]
+            start = line["payload_start"] if "payload_start" in item.places else None
+            is_moved = {old.get("payload_start"), start} != {None} and any(
+                line.get(name) != old.get(name) for name in (*PLACE_COLUMNS, *placing)
+            )
+            if is_same and not (guesses[row].by_id and is_moved):
+                continue  # Sent again, it is measured, and mends a lost payload.
             audio[row] = None
             if not guesses[row].by_id:  # its path may be meant to change the payload
                 causes[row] = _ELSEWHERE
