@@ -122,9 +122,10 @@ class Cycle:
             self.record["outcome"] = Outcome.REFUSED
             self._check_refusal(rules, merged, table)
         else:
-            self.record["outcome"], self.record["commit"] = Outcome.MERGED, seed_of(merged.id)
-            self.record["added"], self.record["unchanged"] = merged.added, merged.unchanged
-            self._check_merge(rules, merged, written)
+            self.note_merge(merged, written)
+            # The counts of a merge that races others depend on their order, which the review reads in the log.
+            if not rules.races(self.number):
+                rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
 
         self._step("delete", lambda: self.delete(force=isinstance(merged, Conflict)))
         self.record["cycle"] = session.now() - self.record["due"] - excused
@@ -157,10 +158,9 @@ class Cycle:
         except Conflict as conflict:
             return conflict
 
-    def _check_merge(self, rules: Rules, merged: Commit, written: Commit) -> None:
-        """The counts of a merge that races others depend on their order, which the review reads in the log."""
-        if not rules.races(self.number):
-            rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
+    def note_merge(self, merged: Commit, written: Commit) -> None:
+        self.record["outcome"], self.record["commit"] = Outcome.MERGED, seed_of(merged.id)
+        self.record["added"], self.record["unchanged"] = merged.added, merged.unchanged
         expect("the merge's op id", merged.op_id, f"{self.name}/merge")
         expect("the merge's parents after the first", list(merged.parents[1:]), [written.id])
         if self.token:

@@ -10,8 +10,10 @@ from functools import partial
 
 import msgspec
 import numpy as np
+import uvloop
 
 from hedgerow import Store
+from hedgerow.bench import lean
 from hedgerow.bench.cycle import Cycle, Session
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.neighbours import be_neighbours
@@ -55,8 +57,8 @@ class _Driver:
         self._settings = session.plan.settings
         self._jobs = range(number, session.plan.size, self._settings.drivers)
         self._cycles: list[Cycle] = []
-        self._workers = len(range(number, self._settings.saturate, self._settings.drivers))
-        self._hands = ThreadPoolExecutor(self._workers or self._settings.threads)
+        self._workers = range(number, self._settings.saturate, self._settings.drivers)
+        self._hands = ThreadPoolExecutor(len(self._workers) or self._settings.threads)
         """They run the bad day's attempts, so that a wave goes at once, and yet no more than on other days."""
 
     def open_loop(self) -> None:
@@ -91,16 +93,23 @@ class _Driver:
     def closed_loop(self) -> None:
         session = self._session
 
+        def run(job: int, start: float) -> None:
+            cycles = self._open(job, start)
+            self._finish(cycles, session.now())
+
         def work(jobs: Iterator[int]) -> None:
             session.sleep_until(0)
-            end = self._settings.window[1]
-            while (start := session.now()) < end and (job := next(jobs, None)) is not None:
-                cycles = self._open(job, start)
-                self._finish(cycles, session.now())
+            while (start := session.now()) < self._settings.window[1] and (
+                job := next(jobs, None)
+            ) is not None:
+                run(job, start)
 
+        if self._settings.lean:
+            uvloop.run(lean.closed_loop(session, self._jobs, self._workers, self._cycles, run))
+            return
         shared = iter(self._jobs)
-        with ThreadPoolExecutor(max(1, self._workers)) as pool:
-            _raise_any([pool.submit(work, shared) for _ in range(self._workers)])
+        with ThreadPoolExecutor(max(1, len(self._workers))) as pool:
+            _raise_any([pool.submit(work, shared) for _ in self._workers])
 
     def close(self) -> None:
         """Writes up the cycles, and deletes the branches that are left while time allows."""

@@ -87,7 +87,9 @@ class Plan:
         """An imported row's number is this plus its place."""
         self.stride = settings.job_batches * settings.batch_rows
 
-        saturating_rate = settings.drivers * MOST_SATURATING_JOBS_PER_DRIVER_SECOND
+        saturating_rate = (
+            settings.drivers * MOST_SATURATING_JOBS_PER_DRIVER_SECOND * (5 if settings.lean else 1)
+        )
         rate = saturating_rate if settings.saturate else settings.rate
         self.size = math.ceil(rate * settings.window[1])
         self.kind = self._draw("kind", _KIND_WEIGHTS.get(settings.mix, _MIXED_KINDS))
@@ -172,16 +174,32 @@ class Plan:
 
     def table(self, job: int, attempt: int = 0) -> pa.Table:
         numbers, version = self.numbers(job, attempt), self.script(job)[attempt].version
-        if self.kind[job] == Kind.IMPORT:
-            table, name = self.corpus.rows(numbers), "duration"
-        else:
-            table = pa.table({"id": self.corpus.ids(numbers), KEY: self.producer(job).values(numbers)})
-            name = KEY
+        table, name = self._first(job, numbers), "duration" if self.kind[job] == Kind.IMPORT else KEY
         if version == Version.FIRST:
             return table
         return with_changes(
             table, name, self.changes(self.places(job, attempt), np.full(len(table), version))
         )
+
+    def first_tables(self, jobs: Indices) -> dict[int, pa.Table]:
+        """What each of these jobs writes if it has no twist. Those of one producer are made together."""
+        size, tables = self.settings.batch_rows, {}
+        codes = np.where(self.kind[jobs] == Kind.IMPORT, -1, self.producer_code[jobs])
+        for code in np.unique(codes).tolist():
+            own = jobs[codes == code]
+            each, positions = np.repeat(own, size), np.tile(np.arange(size), len(own))
+            if code < 0:
+                numbers = (each * self.stride + positions).astype(np.uint64) + np.uint64(self.first_import)
+            else:
+                numbers = self.producer(own[0]).numbers_at(self.slot[each], positions)
+            table = self._first(own[0], numbers)
+            tables.update({job: table.slice(at * size, size) for at, job in enumerate(own.tolist())})
+        return tables
+
+    def _first(self, job: int, numbers: Words) -> pa.Table:
+        if self.kind[job] == Kind.IMPORT:
+            return self.corpus.rows(numbers)
+        return pa.table({"id": self.corpus.ids(numbers), KEY: self.producer(job).values(numbers)})
 
     def _noise(self, what: str, numbers: Indices, bound: int) -> Indices:
         words = scramble(numbers.astype(np.uint64) ^ seed_of(self.settings.name(what)))

@@ -33,6 +33,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     open_branches: int = 20
     saturate: int = 0
     """If not 0, this many workers run cycles back to back, and `rate` and `open_branches` are unused."""
+    lean: bool = False
+    """Whether those workers are the cheap ones of `lean`."""
     age: int = 0
     """If not 0, nothing is measured: the trunk of `base` is brought to this many jobs. See `ageing`."""
     twist_share: float = 0.01
@@ -50,6 +52,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             raise BenchError("a cycle's payloads must come to less than 2 GiB: lower the batch rows")
         if self.blocks < self.job_batches:
             raise BenchError(f"mix {self.mix} needs at least {self.job_batches * self.batch_rows:,} rows")
+        if self.lean and (not self.saturate or self.mix in ("bad-day", "lab-day")):
+            raise BenchError("a lean run must saturate, and cannot be the bad day or the lab's")
         if self.mix == "lab-day" and min(self.trunks, self.machines * self.processes) < 2:
             raise BenchError("mix lab-day needs at least two trunks and two processes")
 

@@ -23,6 +23,7 @@ from hedgerow.bench.settings import LAB_TEAMS, BenchError, Mix, Settings
 from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.options import Callback, json_option, read_token, token_file_option
 from hedgerow.cli.output import echo_json, safe
+from hedgerow.client.session import SCHEME
 
 _DEFAULTS = Settings(run="", base="")
 _POSITIVE = click.FloatRange(0, min_open=True)
@@ -77,6 +78,9 @@ def _parse_name(_: click.Context, __: click.Parameter, name: str | None) -> str 
     metavar="WORKERS",
     help="Find the peak: this many workers run cycles back to back, at no set rate.",
 )
+@click.option(
+    "--lean", is_flag=True, help="Saturate a cluster with workers that take less CPU than the client."
+)
 @_setting(
     "mix",
     click.Choice(get_args(Mix)),
@@ -126,6 +130,8 @@ def bench(
     """
     if store and (nodes or folder):
         raise click.UsageError("--store cannot go with --nodes or --dir")
+    if options["lean"] and not (nodes or (store or "").startswith(SCHEME)):
+        raise click.UsageError("--lean needs a cluster")
     if cores and not nodes:
         raise click.UsageError("--cores needs --nodes")
     if machine[1] > 1 and not (store and name):

@@ -1,0 +1,92 @@
+"""The client's requests, from an event loop and for a fraction of its CPU. The client itself takes any that fails."""
+
+import asyncio
+import ssl
+from contextlib import suppress
+from functools import partial
+from http import HTTPStatus
+from typing import Any
+from urllib.parse import urlsplit
+
+import pyarrow as pa
+
+from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
+from hedgerow.api.outcomes import Failure
+from hedgerow.bench.cycle import Session
+from hedgerow.client.http.heads import Head
+from hedgerow.client.http.nodes import SILENCE_SECONDS
+from hedgerow.client.session import SCHEME
+from hedgerow.service import wire
+from hedgerow.service.messages import Operation
+
+
+class _Connection(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.answer: asyncio.Future[bytes | None] = asyncio.Future()
+        """Its body, if the call succeeded."""
+        self._held = b""
+
+    def data_received(self, data: bytes) -> None:
+        self._held += data
+        while (head := Head.starting(self._held)) and head.is_interim:
+            self._held = self._held[head.size :]
+        if head and len(self._held) >= head.size + (head.body_size or 0):
+            self.end(self._held[head.size :] if head.status == HTTPStatus.OK else None)
+            self._held = b""
+            if not head.keeps_alive:
+                self.transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.end(None)
+
+    def end(self, body: bytes | None) -> None:
+        if not self.answer.done():
+            self.answer.set_result(body)
+
+
+class Caller:
+    """One worker's connection. Workers are dealt to the nodes of the URL, and each moves on when a call fails."""
+
+    def __init__(self, session: Session, worker: int, tls: ssl.SSLContext) -> None:
+        self._session, self._turn, self._tls = session, worker, tls
+        self._client = session.store.session
+        self._headers = f"Host: hedgerow\r\nAuthorization: Bearer {self._client.known_token()}"
+        self._connection: _Connection | None = None
+
+    async def call(self, request: Operation, data: pa.Table | None = None) -> Any:
+        with suppress(OSError):
+            if body := await self._post(type(request).__name__, wire.encode_request(request, data)):
+                outcome = wire.decode(body, request.answer)[0]
+                if not isinstance(outcome, Failure):
+                    return outcome
+        self.close()
+        self._turn += 1
+        return await asyncio.to_thread(self._session.call, partial(self._client.operate, request, data))
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.transport.abort()
+
+    async def _post(self, name: str, body: bytes | memoryview) -> bytes | None:
+        if not self._connection or self._connection.transport.is_closing():
+            self._connection = await asyncio.wait_for(self._dial(), SILENCE_SECONDS)
+        loop, connection = asyncio.get_running_loop(), self._connection
+        connection.answer = loop.create_future()
+        head = f"POST {wire.PATH}{name} HTTP/1.1\r\n{self._headers}\r\nContent-Length: {len(body)}\r\n\r\n"
+        connection.transport.writelines([head.encode(), body])
+        timer = loop.call_later(SILENCE_SECONDS, connection.end, None)
+        try:
+            return await connection.answer
+        finally:
+            timer.cancel()
+
+    async def _dial(self) -> _Connection:
+        hosts = self._client.target.removeprefix(SCHEME).split(",")
+        node, loop = urlsplit(f"//{hosts[self._turn % len(hosts)].strip()}"), asyncio.get_running_loop()
+        host, port = node.hostname or "", node.port or DEFAULT_PORT
+        tls = self._tls if self._client.ca_file or not is_loopback(host) else None
+        transport, connection = await loop.create_connection(_Connection, host, port, ssl=tls)
+        connection.transport = transport
+        return connection

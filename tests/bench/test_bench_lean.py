@@ -1,0 +1,61 @@
+"""The lean workers run the same jobs as the client's, under the same checks."""
+
+import socket
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import hedgerow
+from hedgerow.bench.lean_calls import Caller
+from hedgerow.bench.plan import Plan
+from hedgerow.bench.run import run
+from hedgerow.bench.settings import Settings
+from hedgerow.service.messages import Merge
+
+LEAN = Settings(
+    run="lean",
+    base="lean",
+    rows=1000,
+    batch_rows=100,
+    seconds=1,
+    saturate=4,
+    lean=True,
+    twist_share=0.1,
+    grace_seconds=300,
+    processes=1,
+)
+
+
+@pytest.mark.parametrize("ids", ["random", "paths"])
+def test_tables_that_are_made_together_are_those_of_each_job(ids):
+    plan = Plan(replace(LEAN, ids=ids))
+    tables = plan.first_tables(np.arange(0, 900, 3))
+    assert len(tables) == 300 and all(table.equals(plan.table(job)) for job, table in tables.items())
+
+
+def test_a_run_goes_around_a_node_that_refuses_connections(shared_cluster):
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        url = shared_cluster["url"].replace("://", f"://127.0.0.1:{dead.getsockname()[1]},")
+        report = run(partial(hedgerow.connect, url, shared_cluster["token"]), LEAN)
+    assert not report.problems and report.rows_scanned == report.rows_held > 2 * LEAN.rows
+
+
+def connect_and_miscount(url, token):
+    call = Caller.call
+
+    async def miscount(self, request, data=None):
+        answer = await call(self, request, data)
+        return replace(answer, added=0) if isinstance(request, Merge) else answer
+
+    Caller.call = miscount
+    return hedgerow.connect(url, token)
+
+
+def test_a_wrong_count_is_caught(shared_cluster, monkeypatch):
+    monkeypatch.setattr(Caller, "call", Caller.call)
+    connect = partial(connect_and_miscount, shared_cluster["url"], shared_cluster["token"])
+    report = run(connect, replace(LEAN, run="lean-lie", base="lean-lie", twist_share=0))
+    assert "the merge's added and unchanged" in report.problems[0]
