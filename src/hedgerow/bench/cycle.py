@@ -122,10 +122,11 @@ class Cycle:
             self.record["outcome"] = Outcome.REFUSED
             self._check_refusal(rules, merged, table)
         else:
-            self.note_merge(merged, written)
+            self.note_merge(merged)
             # The counts of a merge that races others depend on their order, which the review reads in the log.
             if not rules.races(self.number):
                 rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
+            self.check_merge(merged, written)
 
         self._step("delete", lambda: self.delete(force=isinstance(merged, Conflict)))
         self.record["cycle"] = session.now() - self.record["due"] - excused
@@ -158,9 +159,11 @@ class Cycle:
         except Conflict as conflict:
             return conflict
 
-    def note_merge(self, merged: Commit, written: Commit) -> None:
+    def note_merge(self, merged: Commit) -> None:
         self.record["outcome"], self.record["commit"] = Outcome.MERGED, seed_of(merged.id)
         self.record["added"], self.record["unchanged"] = merged.added, merged.unchanged
+
+    def check_merge(self, merged: Commit, written: Commit) -> None:
         expect("the merge's op id", merged.op_id, f"{self.name}/merge")
         expect("the merge's parents after the first", list(merged.parents[1:]), [written.id])
         if self.token:

@@ -77,7 +77,8 @@ async def _run(cycle: Cycle, table: pa.Table, caller: Caller) -> None:
     merged = await caller.call(Merge(name, cycle.trunk, "merge", **signed(f"{name}/merge")))
     record["answered"] = answered = now()
     record["merge"] = record["merge_call"] = answered - sent
-    cycle.note_merge(merged, written)
+    cycle.note_merge(merged)
+    cycle.check_merge(merged, written)
     expect("the merge's added and unchanged", (merged.added, merged.unchanged), (len(table), 0))
 
     await caller.call(DeleteBranch(name, False, **signed(f"{name}/delete")))
