@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import io
 import itertools
 import pickle
 from collections import Counter
@@ -10,6 +11,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pytest
+import soundfile
 
 import hedgerow
 from hedgerow import InvalidInput, NotFound, Snapshot
@@ -211,6 +213,38 @@ def test_a_duration_that_is_left_over_from_other_audio_is_refused(store, n, repl
     assert Batches(pin, ["id"], max_duration=10, duration="duration").count(0) == 1
     main.import_rows({"id": ids, "duration": [10.0] * len(ids)}, replace=True)
     assert Batches(store.snapshot(n.main), ["id"], max_duration=10).count(0) == 1 + len(ids)
+
+
+def wav(seconds, level=0.0):
+    soundfile.write(file := io.BytesIO(), np.full(round(seconds * 8000), level), 8000, format="WAV")
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("columns", [["id"], ["id", "payload"]])
+@pytest.mark.parametrize("way", ["own", "copy", "mixed copy"])
+def test_new_audio_is_refused_only_if_its_length_differs(tmp_path, columns, way):
+    lab, other = (hedgerow.connect(tmp_path / name) for name in ("lab", "other"))
+    main, ids = lab.create_branch("main"), list("abcd")
+    rows = {"id": ids, "payload": [wav(1)] * 3 + [wav(9)], "payload_start": [None] * 3 + [2.0]}
+    main.import_rows(rows | {"duration": [1.0] * 4})
+    main.attach("import", {"id": ids[:3], "duration": [1.0] * 3})
+    other.create_branch("more").import_rows(
+        {"id": list("wxyz"), "payload": [wav(1)] * 4, "duration": [1.0] * 4}
+    )
+
+    def read(name, **options):
+        pin = lab.snapshot(name) if way == "own" else lab.copy(name, hedgerow.connect(tmp_path / name))
+        sources = [(other.snapshot("more"), 1), (pin, 1)] if way == "mixed copy" else pin
+        return sorted(flat(batch["id"] for batch in Batches(sources, columns, max_duration=8, **options)))[:4]
+
+    main.import_rows({"id": ["a"], "payload": [wav(1.01, 0.5)]}, replace=True)
+    lab.pin("main", "denoised")
+    assert read("denoised") == ids
+    main.import_rows({"id": ["b"], "payload": [wav(5)]}, replace=True)
+    lab.pin("main", "longer")
+    with pytest.raises(InvalidInput, match=r"'b' lasts 5 s.*duration='duration'"):
+        read("longer")
+    assert read("longer", duration="duration") == ids
 
 
 @pytest.mark.parametrize("bad", [None, float("nan"), -1.0, 10.5])

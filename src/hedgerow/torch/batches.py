@@ -11,9 +11,11 @@ from hedgerow.client.batching.plan import ByDuration, BySize, Epoch
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
+from hedgerow.format.claims import I64
 from hedgerow.ordering import DURATION_KEY
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns
+from hedgerow.torch.lengths import require_current, require_fit
 from hedgerow.torch.passes import Resumable
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
@@ -81,7 +83,8 @@ class Batches(Resumable):
     def _plan(self) -> BySize | ByDuration:
         if self._max_duration is not None:
             limits = self._size, self._max_duration, self._duration
-            return ByDuration(self._mixture, self._seed, *limits, self._order, self._refuses_shared)
+            check = require_current if self._duration == DURATION_KEY else None
+            return ByDuration(self._mixture, self._seed, *limits, self._order, self._refuses_shared, check)
         if self._size is None:
             raise InvalidInput("Batches needs batch_size, max_duration or both")
         return BySize(self._mixture, self._seed, self._size)
@@ -121,11 +124,7 @@ class Batches(Resumable):
         self._require_a_step(planned, ranks)
 
         def read(numbers: range) -> Iterator[Any]:
-            batches = planned.batches(numbers)
-            return map(
-                as_columns,
-                prefetch(lambda rows: self._mixture.take(rows, self._schema), batches, _BATCHES_AHEAD),
-            )
+            return map(as_columns, prefetch(self._take, planned.batches(numbers), _BATCHES_AHEAD))
 
         def items() -> Iterator[Any]:
             regular = range(first, self._stop(self._plan.regular, start, ranks), step)
@@ -135,6 +134,12 @@ class Batches(Resumable):
             )
 
         return items()
+
+    def _take(self, rows: I64) -> pa.Table:
+        batch = self._mixture.take(rows, self._schema)
+        if self._max_duration is not None and self._duration == DURATION_KEY:
+            require_fit(self._mixture, rows, batch, self._max_duration)
+        return batch
 
     def _sequence(self) -> object:
         return self._mixture.stream.shares, self._seed, self._size, self._max_duration, self._order == 3

@@ -7,7 +7,7 @@ To find those, every window must have been counted, which the store does once fo
 """
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -19,10 +19,9 @@ from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
-from hedgerow.ordering import DURATION_KEY
 from hedgerow.ordering.durations import Seconds, Windows, columns_of
 from hedgerow.ordering.permutations import noise
-from hedgerow.service.questions import MAX_SOURCES, WINDOWS_A_PART, FindLeftOver, Spills
+from hedgerow.service.questions import MAX_SOURCES, WINDOWS_A_PART, Spills
 from hedgerow.util.caching import cached_property
 
 _WINDOW_ROWS = 1 << 14
@@ -68,8 +67,10 @@ class ByDuration:
         column: str,
         order: int | None,
         refuses_shared: bool = False,
+        check: Callable[[Snapshot, I64, pa.Table], None] | None = None,
     ) -> None:
-        self._refuses_shared = refuses_shared
+        """`check` sees the positions and the lengths that are read from each source, and may refuse them."""
+        self._refuses_shared, self._check = refuses_shared, check
         self._mixture, self._seed, self._most_rows = mixture, seed, batch_size or _WINDOW_ROWS
         self._max_duration, self._column, self._parts_copies = max_duration, column, order != 1
         self._parts_shared = False  # The quota is the same with or without it.
@@ -117,8 +118,8 @@ class ByDuration:
             seconds, unfit = windows.seconds(found)
             if unfit is not None:
                 raise windows.refusal(found, unfit, snapshot.take([positions[unfit]], ["id"]))
-            if self._column == DURATION_KEY:
-                _require_current(snapshot, positions, found)
+            if self._check:
+                self._check(snapshot, positions, found)
             parts.append(seconds)
             if windows.parts_shared or self._looks_for_shared:
                 ids.append(snapshot.take(positions, ["id"])["id"])
@@ -198,17 +199,6 @@ class Epoch:
             self._held = number, self._plan.window(self._epoch, number)
             self._spills[number] = len(self._held[1]) - self._plan.quota
         return self._held[1]
-
-
-def _require_current(snapshot: Snapshot, positions: I64, found: pa.Table) -> None:
-    """Where a clip was not measured, its `duration` serves, unless that is known to be of other audio."""
-    if DURATION_KEY in found.column_names:
-        positions = positions[np.array(found[DURATION_KEY].is_null())]
-    if len(positions) and (sample := snapshot.session.call(FindLeftOver(snapshot.id, positions.tolist()))):
-        raise InvalidInput(
-            f"{sample!r} has had another payload since its length was measured, and the same 'duration': correct"
-            " that, import its audio with hedgerow import --replace, or pass duration='duration' to trust it"
-        )
 
 
 def _find(before: I64, index: int) -> tuple[int, int]:
