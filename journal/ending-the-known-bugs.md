@@ -39,9 +39,8 @@ In single runs on busy cores, 60,000 tiny ones took 0.6 s for 0.1, and 3.7 s if 
 ## Left, with no test
 
 - A revert leaves a first `import/duration` with its audio, hidden. That is an exception to the law of reverts, which the laws' model and the audit do not know.
-- `--replace` adds no lengths to rows of whole recordings that 0.6.0 found by name. A plain rerun does.
-- `Batches` trusts a `duration` that is left over from another payload, in a copy or on a row that was never measured. By reading, it refuses one whose new audio has the same length.
-- Torn Ogg, AAC and AMR files state no length, and are imported with what is left.
 - No checker models the subsets that 0.6.0 made. Only examples cover them.
 - By reading, the keeper's mending of one copy takes no lock against a deletion, so it can put garbage back.
 - A removal that dies with its turn holds all writes for 3 s, whatever their `timeout`.
+
+Three more have ended since: [left-over lengths in `Batches`](what-a-copy-cannot-know.md), [torn Ogg, AAC and AMR files](bugs/audio_that_is_cut_short_was_imported.md), and `--replace` adding no lengths to recordings that were found by name.

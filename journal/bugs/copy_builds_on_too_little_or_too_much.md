@@ -28,6 +28,6 @@ A repeated value also has a new name, so a correction of one that was itself a c
 
 **The refusal of relayed work had the wrong scope.** Only a first copy noted what it lacked. A store in between with any older pin noted nothing, so a detach or a withdrawal of what the newer pin had added was lost with no word. Now every copy notes it, cell by cell.
 And, since 0.6.0, work was refused on its way back to the very store whose pin had the note. Now a pin that both stores have stops nothing. See `test_copy_by_way_of_a_store.py`.
-A store's own pins are not noted, since it cannot know who has them. So a pin that goes by way of a new disk still brings no removals, and nothing says so.
+A store's own pins were not noted, so a pin that went by way of a new disk silently brought no removals. [Now they are](../what-a-copy-cannot-know.md).
 
 **Tests.** `test_a_withdrawal_that_came_by_another_way...`, `test_a_restore_that_a_filter_kept...`, `test_a_relayed_subset_does_not_withdraw...` and `test_a_commit_that_came_twice...` in `tests/client/admin/test_copy_finds_twins.py`. Also `test_copy_of_samples_sent_anew.py`.

@@ -12,7 +12,8 @@ At first `-c custom` got past it, since the columns that show the replaced words
 A row that is one supervision does not say what its text was. Its `custom` kept the replaced words, and its `alignment` was emptied even if nothing had been corrected (`1455` against `fourteen`).
 The request `PastRows` now gives the words of its earlier rows. A digest of the text, attached at import, would have missed the stores of 0.6.0.
 That missed a subset merged into a branch that never had the earlier rows, so the commit that wrote each row is asked too. It also kept an alignment of phones alone, and dropped phones when a gender `M` was corrected.
+It still kept the phones of a word that was aligned as `<unk>`, and Chinese that `custom` had divided into words. A copy has no earlier rows, so [its sender names the fields](../what-a-copy-cannot-know.md).
 
-**Not caught.** A copy in another column of the corpus, such as `normalized_text`, or in the `custom` of one supervision that came by `copy`, which carries no earlier rows. An edit of `supervisions` alone is overruled by `text`.
+**Not caught.** A copy in another column of the corpus, such as `normalized_text`. An edit of `supervisions` alone is overruled by `text`.
 
 **Test.** `tests/corpus/test_export_leaks_nothing.py`.

@@ -96,10 +96,7 @@ def test_a_row_that_says_nothing_keeps_its_custom(lab):
     assert "attic" in exported(lab, "parquet")
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, reason="a copy has no earlier rows, which show the replaced words")
-
-
-@pytest.mark.parametrize("column", ["alignment", pytest.param("custom", marks=UNKNOWN)])
+@pytest.mark.parametrize("column", ["alignment", "custom"])
 def test_a_copy_exports_no_words_that_its_source_replaced(lab, tmp_path, column):
     lab.load(CORPORA["supervision"] | {"r.wav": wav(0, 2)})
     lab.store.branch("main").import_rows({"id": ["a"], "text": ["I am [name]"]}, replace=True)
@@ -108,6 +105,52 @@ def test_a_copy_exports_no_words_that_its_source_replaced(lab, tmp_path, column)
     lab.store.copy("v1", (partner := Lab(tmp_path / "partner")).store)
     partner.store.create_branch("main", "v1")
     assert "zelda" not in exported(partner, "parquet", columns=[column])
+
+
+def copied(lab, folder):
+    folder.mkdir()
+    lab.store.pin("main", folder.name)
+    lab.store.copy(folder.name, (partner := Lab(folder)).store)
+    partner.store.create_branch("main", folder.name)
+    return partner
+
+
+@pytest.mark.parametrize("tier", ["word", "phone"])
+@pytest.mark.parametrize("change", [{"split": ["dev"]}, {"text": ["I am [name]"]}, {"speaker": ["anon"]}])
+def test_a_copy_of_a_copy_exports_what_its_source_does(lab, tmp_path, change, tier):
+    said = SAID | MORE | {"alignment": {tier: [["z", 0, 0.5], ["elda", 0.5, 0.5]]}}
+    lab.load(CORPORA["supervision"] | {"supervisions.jsonl": jsonl(said), "r.wav": wav(0, 2)})
+    lab.store.branch("main").import_rows({"id": ["a"], **change}, replace=True)
+    found = exported(copied(copied(lab, tmp_path / "disk"), tmp_path / "partner"), "parquet")
+    assert found == exported(lab, "parquet") and "attic" in found
+    assert ("elda" in found, "zorro" in found) == ("text" not in change, "speaker" not in change)
+
+
+def test_a_copy_that_names_no_fields_exports_only_the_words_of_its_rows(lab):
+    rows = {"id": ["a"], "recording_id": ["r"], "text": ["I am"], "speaker": ["Zorro"]}
+    custom = [json.dumps(MORE["custom"] | {"snr": 3})]
+    lab.store.create_branch("main").import_rows(rows | {"custom": custom}, message="Copied from the pin v1")
+    report = export_snapshot(lab.store.snapshot("main"), lab.folder)
+    assert json.loads(lab.load({}, into="back")["a"]["custom"]) == {"snr": 3, "who": {"name": "Zorro"}}
+    assert [note.split()[0] for note in report.notes] == ["'custom.raw'", "'custom.room'"]
+
+
+PHONES = {"word": [["am", 0, 0.5], ["<unk>", 0.5, 0.5]], "phone": [["ZH", 0.5, 0.5]]}
+
+
+@pytest.mark.parametrize(
+    ("said", "text", "secret"),
+    [
+        ({"alignment": PHONES}, "I am", '"zh"'),
+        ({"text": "我是张三", "custom": {"cut": "我 是 张三"}}, "我是某人", "张"),
+    ],
+    ids=["phones of an unknown word", "a script without spaces"],
+)
+def test_replaced_words_are_found_however_they_are_divided(lab, said, text, secret):
+    lab.load(CORPORA["supervision"] | {"supervisions.jsonl": jsonl(SAID | said), "r.wav": wav(0, 2)})
+    assert secret in exported(lab, "parquet", "before")
+    lab.store.branch("main").import_rows({"id": ["a"], "text": [text]}, replace=True)
+    assert secret not in exported(lab, "parquet")
 
 
 @pytest.mark.parametrize("text", ["I am Zelda", "I am Z."])

@@ -9,6 +9,7 @@ from itertools import islice
 import pyarrow as pa
 
 from hedgerow.api.column_names import is_key_column
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.chunks import CHUNK_ROWS
@@ -19,7 +20,6 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Chunk, Options, Reading, Row, recording_of
 from hedgerow.corpus.names import DURATION_KEY, PLACE_COLUMNS, chosen_column
 from hedgerow.corpus.payloads import shape_of
-from hedgerow.corpus.supervisions import SAID_COLUMNS
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.corpus.times import span_columns, times_of
 from hedgerow.errors import InvalidInput

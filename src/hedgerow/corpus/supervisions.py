@@ -2,13 +2,9 @@
 
 from __future__ import annotations
 
-import json
-import re
-from contextlib import suppress
 from typing import Any
 
-SAID_COLUMNS = ("text", "speaker", "language", "gender")
-_NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|spn?)$")  # as aligners mark silence and noise
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS, without_words, words_in
 
 
 def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
@@ -57,41 +53,3 @@ def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) 
 def _changes(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> dict[str, str | None]:
     then = said_columns(supervisions)
     return {name: None if cell is None else str(cell) for name, cell in columns.items() if cell != then[name]}
-
-
-def is_of_other_words(alignment: object, text: object) -> bool:
-    """Whether a supervision's alignment, as JSON text, has a word that its transcript lacks."""
-    with suppress(TypeError, ValueError, LookupError, AttributeError, RecursionError):
-        tiers = (items for name, items in json.loads(alignment).items() if "word" in name.lower())  # type: ignore[arg-type]
-        symbols = [item["symbol"] if isinstance(item, dict) else item[0] for items in tiers for item in items]
-        lacking = words_in([_NO_WORDS.sub("", symbol) for symbol in symbols]) - words_in(text)
-        return any(
-            word.isascii() or word not in str(text).casefold() for word in lacking
-        )  # Some scripts have no spaces.
-    return False
-
-
-def has_no_words(alignment: object) -> bool:
-    """Whether it has only other tiers, such as phones, which spell a text and cannot be checked against one."""
-    with suppress(TypeError, ValueError, AttributeError, RecursionError):
-        tiers = json.loads(alignment).keys()  # type: ignore[arg-type]
-        return bool(tiers) and not any("word" in name.lower() for name in tiers)
-    return False
-
-
-def words_in(value: object) -> set[str]:
-    if isinstance(value, dict | list):
-        return set[str]().union(*map(words_in, value.values() if isinstance(value, dict) else value))
-    return set(re.findall(r"\w+", value.casefold())) if isinstance(value, str) else set()
-
-
-def without_words(custom: Any, words: set[str], spared: str = "") -> Any:
-    """A JSON object, less the fields that have any of these words, unless their names have `spared` in them."""
-    with suppress(TypeError, ValueError, AttributeError, RecursionError):
-        kept = {
-            name: value
-            for name, value in json.loads(custom).items()
-            if (spared and spared in name.lower()) or words.isdisjoint(words_in(value))
-        }
-        return json.dumps(kept, ensure_ascii=False, sort_keys=True)
-    return custom

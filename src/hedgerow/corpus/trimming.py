@@ -2,30 +2,19 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
 from collections.abc import Sequence
 
 import pyarrow as pa
 
 from hedgerow import Snapshot
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS, left_out, without_words
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS
-from hedgerow.corpus.supervisions import (
-    SAID_COLUMNS,
-    are_lhotses,
-    corrected,
-    has_no_words,
-    is_of_other_words,
-    replaced_words,
-    without_words,
-    words_in,
-)
-from hedgerow.service.questions import PastRows
+from hedgerow.corpus.supervisions import are_lhotses, corrected, replaced_words
 
-_COPIED = "Copied from the pin"  # how the messages of a copy's writes begin
-_LEFT_OUT = "alignments with words that their text lacks were left out"
+_MOST_NOTES = 20
 
 
 def needed_for(names: Sequence[str]) -> list[str]:
@@ -47,41 +36,9 @@ def with_current_words(rows: pa.RecordBatch, snapshot: Snapshot, notes: list[str
         if is_changed:
             rows = _with(rows, "supervisions", supervisions)
             rows = _with(rows, "custom", customs) if "custom" in texts else rows
-    if "recording_id" in texts and (copies := sorted(texts & {"alignment", "custom"})):
-        return _without_past_words(rows, copies, snapshot, notes)
-    return rows
-
-
-def _without_past_words(
-    rows: pa.RecordBatch, copies: list[str], snapshot: Snapshot, notes: list[str]
-) -> pa.RecordBatch:
-    """A row that is one supervision does not say what its words were, but its earlier rows do. A copy has none."""
-    said = [name for name in SAID_COLUMNS if name in rows.schema.names]
-    cells = rows.select(["id", *said, *copies]).to_pylist()
-    if not (asked := {row["id"]: row for row in cells if any(row[name] for name in copies)}):
-        return rows
-    earlier, copied = defaultdict[str, list[dict[str, str | None]]](list), set()
-    for past in snapshot.session.fetch(
-        PastRows(snapshot.id, said), pa.table({"id": list(asked)})
-    ).to_pylist():
-        if (message := past["message"]) is None or message.startswith(_COPIED):
-            copied.add(past["id"])
-        if (row := asked.get(past["id"])) and (was := {it: past[it] for it in said if past[it] != row[it]}):
-            earlier[past["id"]].append(was)
-    for row in (asked[each] for each in asked.keys() & {*earlier, *copied}):
-        pasts, alignment = earlier[row["id"]], row.get("alignment")
-        gone = words_in(pasts) - words_in([row[name] for name in said])
-        is_doubted = "text" in row and bool(gone or row["id"] in copied)
-        if (is_doubted and is_of_other_words(alignment, row["text"])) or (
-            has_no_words(alignment) and not gone.isdisjoint(words_in([each.get("text") for each in pasts]))
-        ):
-            row["alignment"] = None
-            notes += [_LEFT_OUT] * (_LEFT_OUT not in notes)
-        # A phone is no copy of a gender or a speaker, though all may be "M".
-        spared = {"alignment": "phon", "custom": ""}
-        row |= {name: without_words(row[name], gone, spared[name]) for name in copies if gone and row[name]}
-    for name in copies:
-        rows = _with(rows, name, [row[name] for row in cells])
+    rows, fields = left_out(rows, snapshot.session, snapshot.id)
+    found = (f"{name!r} was left out where it may hold words that a correction replaced" for name in fields)
+    notes += sorted(set(found).difference(notes))[: max(0, _MOST_NOTES - len(notes))]
     return rows
 
 

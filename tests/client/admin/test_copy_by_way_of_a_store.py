@@ -75,3 +75,66 @@ def test_work_goes_back_to_a_store_that_had_corrected_a_third_ones(stores, tmp_p
     send(bob, "done", ann)
     ann.merge("done", "main")
     assert rows(ann) == rows(bob)
+
+
+@pytest.mark.parametrize("disks", [1, 2])
+@pytest.mark.parametrize("work", LOST.values(), ids=LOST)
+def test_a_stores_own_next_pin_does_not_go_on_from_a_new_disk(stores, tmp_path, work, disks):
+    lab, ann, _ = stores
+    work(lab.branch("main"))
+    for number in range(6):  # Nobody else has these.
+        lab.branch("main").import_rows({"id": [f"new-{number}"]})
+        lab.pin("main", f"run-{number}")
+    send(disk := lab, "v3")
+    for number in range(disks):
+        disk.copy("v3", disk := hedgerow.connect(tmp_path / f"new-{number}"))
+    before = ann.refs()
+    with pytest.raises(hedgerow.HedgerowError, match=r"without its corrections.*'v2'"):
+        disk.copy("v3", ann)
+    assert ann.refs() == before
+    for name in "v2", "v3":
+        lab.copy(name, disk := hedgerow.connect(tmp_path / "both"))
+    disk.copy("v3", ann)
+    ann.merge("v3", "main")
+    assert rows(ann) == rows(lab)
+
+
+@pytest.mark.parametrize("kind", ["subset", "side release"])
+def test_nor_to_a_store_that_got_the_sample_in_another_pin(stores, tmp_path, kind):
+    lab, bob, disk = stores[0], hedgerow.connect(tmp_path / "bob"), hedgerow.connect(tmp_path / "new")
+    lab.create_branch("side", "main").import_rows({"id": ["y"]})
+    lab.pin("main", "part", where="id == 'x'") if kind == "subset" else lab.pin("side", "part")
+    lab.copy("part", bob)
+    lab.branch("main").remove(["x"])
+    send(lab, "v3", disk)
+    with pytest.raises(hedgerow.HedgerowError, match=r"without its corrections.*'part'"):
+        disk.copy("v3", bob)
+
+
+def test_only_the_store_that_made_the_removals_does_without_them(stores, tmp_path):
+    lab, ann, _ = stores
+    lab.branch("main").remove(["x"])
+    send(lab, "v3", ann)
+    lab.branch("main").import_rows({"id": ["y"]})
+    send(lab, "v4", disk := hedgerow.connect(tmp_path / "new"))
+    with pytest.raises(hedgerow.HedgerowError, match="without its corrections"):
+        disk.copy("v4", ann)  # Ann has yet to merge v3.
+    ann.merge("v3", "main")
+    ann.branch("main").import_rows({"id": ["y", "z"]})
+    send(ann, "done", disk := hedgerow.connect(tmp_path / "back"))
+    disk.copy("done", lab)
+    lab.merge("done", "main")
+    assert rows(ann) == rows(lab)
+
+
+def test_a_message_has_room_for_any_number_of_pins(stores, tmp_path, monkeypatch):
+    monkeypatch.setattr("hedgerow.client.admin.copying.relays._MOST_CHARACTERS", 70)
+    lab, ann, _ = stores
+    for number in range(20):
+        lab.branch("main").import_rows({"id": [f"new-{number}"]})
+        lab.pin("main", f"run-{number}")
+    lab.branch("main").remove(["x"])
+    send(lab, "v3", disk := hedgerow.connect(tmp_path / "new"))
+    assert max(len(ref.message) for ref in disk.refs()) < 140
+    with pytest.raises(hedgerow.HedgerowError, match="without its corrections"):
+        disk.copy("v3", ann)

@@ -216,3 +216,15 @@ def test_a_polars_filter_may_call_python(pin):
     pytest.importorskip("cloudpickle")
     passes = pl.col("n").map_elements(lambda n: n % 1000 == 7, pl.Boolean)
     assert pin.to_polars().filter(passes).select("id").collect()["id"].to_list() == ["s7", "s1007"]
+
+
+def test_a_dataset_keeps_the_nanoseconds_of_a_span_and_duckdb_reads_it_as_any_table(store, n):
+    table = pa.table({"id": ["a", "b"], "span": pa.array([1500, 1000], pa.duration("ns"))})
+    store.create_branch(n.main).import_rows(table)
+    dataset = store.snapshot(n.main).to_dataset()
+    assert dataset.to_table() == table
+    for query in "from {}", "from {} where span = interval 1 microsecond":
+        ours, plain = (
+            duckdb.from_arrow(it).query("t", query.format("t")).fetchall() for it in (dataset, table)
+        )
+        assert ours == plain != []

@@ -31,11 +31,14 @@ class LeftBehind(UserWarning):
         )
 
 
+def unsent(pin: Snapshot, copied: Snapshot) -> Ids:
+    return withdrawn(pin, removed(pin) - removed(copied))
+
+
 def find(
-    pin: Snapshot, copied: Snapshot, name: str, theirs: Collection[RefInfo], twins: list[Twin]
+    pin: Snapshot, copied: Snapshot, lacking: Ids, name: str, theirs: Collection[RefInfo], twins: list[Twin]
 ) -> LeftBehind | None:
     """The store that receives is told no id: its pins are read, or their twins are asked."""
-    lacking = withdrawn(pin, removed(pin) - removed(copied))
     ours, found = {twin.theirs: twin.ours for twin in twins}, dict[str, str]()
     for ref in theirs if lacking else ():
         if ref.head in ours:

@@ -23,16 +23,20 @@ class Twin(NamedTuple):
     theirs: str
 
 
-def noted(pin: RefInfo, line: str = COPY_OF) -> list[str]:
-    """The commits that its message names in such lines."""
-    return re.findall(rf"^{line}({limits.COMMIT_ID.pattern})$", pin.message, re.M)
+def noted(pin: RefInfo) -> list[str]:
+    """The commits that its message says it is a copy of."""
+    return re.findall(rf"^{COPY_OF}({limits.COMMIT_ID.pattern})$", pin.message, re.M)
+
+
+def origins(pin: RefInfo) -> list[str]:
+    return [*noted(pin), pin.head]
 
 
 def by_origin(pins: Collection[RefInfo]) -> dict[str, list[str]]:
     """For a commit of any store, the heads of those of these pins that are it, or copies of it."""
     heads = defaultdict(list)
     for pin in pins:
-        for origin in pin.head, *noted(pin):
+        for origin in origins(pin):
             heads[origin].append(pin.head)
     return dict(heads)
 
@@ -49,6 +53,6 @@ def message(pin: RefInfo, lacks: list[str], left_behind: str) -> str:
     notes = "|".join([COPY_OF, LACKS, LEFT_BEHIND])
     lines = [re.sub(rf"^({notes}).*$", "", pin.message, flags=re.M).strip()[:_KEPT_MESSAGE_CHARACTERS]]
     lines += [LEFT_BEHIND + left_behind] if left_behind else []
-    for line, commits in (LACKS, lacks), (COPY_OF, [*noted(pin), pin.head]):
-        lines += [line + each for each in commits[:1] + commits[1:][-_LAST_STORES_NOTED:]]
+    first, *later = origins(pin)
+    lines += lacks + [COPY_OF + each for each in (first, *later[-_LAST_STORES_NOTED:])]
     return "\n".join(lines).lstrip().encode()[-limits.MAX_MESSAGE_BYTES :].decode(errors="ignore")

@@ -1,0 +1,130 @@
+"""A Lhotse row repeats its words in `alignment` and `custom`, where a correction leaves them.
+
+Only its earlier rows show which words those are. A copy carries none, so the message of its writes names the fields
+in which its sender found any.
+"""
+
+import json
+import re
+from collections import defaultdict
+from collections.abc import Container
+from contextlib import suppress
+from functools import lru_cache
+from typing import Any
+
+import pyarrow as pa
+
+from hedgerow.client.session import Session
+from hedgerow.service.questions import PastRows
+
+SAID_COLUMNS = ("text", "speaker", "language", "gender")
+_COPIED, _FOUND_IN = "Copied from the pin ", ", with replaced words in "
+_MOST_NAMED_CHARACTERS = 1000
+_ROWS_AT_ONCE = 1024
+_NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|sp)$")  # as aligners mark silence and noise
+_UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff"
+_WORD = re.compile(rf"[^\W{_UNSPACED}]+|\w")  # In a script without spaces, each character counts as one.
+
+
+def columns_in(schema: pa.Schema) -> list[str]:
+    """Those that `left_out` reads, if the rows can hold replaced words."""
+    texts = {field.name for field in schema if field.type == pa.string()}
+    copies = sorted(texts & {"alignment", "custom"}) if "recording_id" in texts else []
+    said = [name for name in SAID_COLUMNS if name in schema.names]
+    return ["id", "recording_id", *said, *copies] if copies else []
+
+
+def copy_message(pin: str, fields: set[str] | None) -> str:
+    """Without a list of fields, as from 0.6.0, any may hold replaced words."""
+    named = "" if fields is None else _FOUND_IN + json.dumps(sorted(fields))
+    return _COPIED + pin + named * (len(named) <= _MOST_NAMED_CHARACTERS)
+
+
+def left_out(rows: pa.RecordBatch, session: Session, commit: str) -> tuple[pa.RecordBatch, set[str]]:
+    """The rows without replaced words, and the fields that went: `alignment`, and each `custom.NAME`."""
+    names, fields = columns_in(rows.schema), set[str]()
+    cells = rows.select(names).to_pylist()
+    asked = [row for row in cells if row.get("alignment") or row.get("custom")]
+    for start in range(0, len(asked), _ROWS_AT_ONCE):
+        part, pasts = asked[start : start + _ROWS_AT_ONCE], defaultdict[str, list[dict[str, Any]]](list)
+        ids = pa.table({"id": [row["id"] for row in part]})
+        for past in session.fetch(PastRows(commit, list(SAID_COLUMNS)), ids).to_pylist():
+            pasts[past["id"]].append(past)
+        fields.update(*(_trim(row, pasts[row["id"]]) for row in part))
+    for name in {field.partition(".")[0] for field in fields}:
+        at = rows.schema.get_field_index(name)
+        rows = rows.set_column(at, rows.schema.field(at), pa.array([row[name] for row in cells], pa.string()))
+    return rows, fields
+
+
+def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
+    was = [(name, each[name]) for each in pasts for name in SAID_COLUMNS if each[name] != row.get(name)]
+    doubts = [named for each in pasts if (named := _doubted(each["message"]))]
+    if not was and not doubts:
+        return set()
+    said = words_in([row.get(name) for name in SAID_COLUMNS])
+    gone, custom = words_in([old for _, old in was]) - said, _fields(row.get("custom"))
+    went = set[str]()
+    for name, value in list(custom.items()):
+        others, field = words_in(value) - said, f"custom.{name}"
+        if others & gone or (others and any(field in each for each in doubts)):
+            went.add(field)
+            del custom[name]
+    if went:
+        row["custom"] = _as_json(custom)
+    is_reworded = words_in([old for name, old in was if name == "text"]) - words_in(row.get("text"))
+    if (is_reworded or any("alignment" in each for each in doubts)) and not _spells_only(
+        row.get("alignment"), row.get("text")
+    ):
+        row["alignment"] = None
+        went.add("alignment")
+    return went
+
+
+class _All:
+    def __contains__(self, field: object) -> bool:
+        return True
+
+
+@lru_cache(64)
+def _doubted(message: str | None) -> Container[str]:
+    """The fields in which a write may have brought replaced words from another store. An unknown one has no message."""
+    if message is not None and not message.startswith(_COPIED):
+        return ()
+    with suppress(ValueError, TypeError, RecursionError):
+        return set(json.JSONDecoder().raw_decode((message or "").partition(_FOUND_IN)[2])[0])
+    return _All()
+
+
+def _spells_only(alignment: str | None, text: object) -> bool:
+    """Phones cannot be checked against a text, so they need a tier of words beside them, with none unknown."""
+    tiers = _fields(alignment)
+    with suppress(TypeError, LookupError):
+        words = [item for name, items in tiers.items() if "word" in name.lower() for item in items]
+        symbols = [item["symbol"] if isinstance(item, dict) else item[0] for item in words]
+        lacking = words_in([_NO_WORDS.sub("", symbol) for symbol in symbols]) - words_in(text)
+        return not tiers or (bool(symbols) and not lacking and "unk" not in words_in(symbols))
+    return False
+
+
+def words_in(value: object) -> set[str]:
+    if isinstance(value, dict | list):
+        return set[str]().union(*map(words_in, value.values() if isinstance(value, dict) else value))
+    return set(_WORD.findall(value.casefold())) if isinstance(value, str) else set()
+
+
+def without_words(custom: str | None, words: set[str]) -> str | None:
+    """A JSON object, less the fields that have any of these words."""
+    fields = _fields(custom)
+    kept = {name: value for name, value in fields.items() if words.isdisjoint(words_in(value))}
+    return custom if len(kept) == len(fields) else _as_json(kept)
+
+
+def _fields(text: Any) -> dict[str, Any]:
+    with suppress(TypeError, ValueError, RecursionError):
+        return {**json.loads(text)}
+    return {}
+
+
+def _as_json(fields: dict[str, Any]) -> str:
+    return json.dumps(fields, ensure_ascii=False, sort_keys=True)
