@@ -42,4 +42,4 @@ The cost: a commit's `added` counts lengths as well as rows, as a merge's does. 
 | Measure its payload while planning | Not built. It reads all the audio, and would change the order of runs that resume. |
 | Refuse it only if an earlier payload had the key and the same `duration` (chosen) | A row's revision lists its earlier payloads, so this costs one request for each window that has such rows. |
 
-A row that was never measured is trusted, since its `duration` is all that its writer said. A copy has no earlier payloads, so there a left-over `duration` is trusted too.
+A copy has no earlier payloads, so every clip with no length is also [measured as its batch is read](what-a-copy-cannot-know.md).

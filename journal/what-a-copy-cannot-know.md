@@ -25,7 +25,7 @@ A copy's message named only the last copied pin that it could not correct. Now i
 Ids are cut short to fit the message, which can only refuse more.
 
 The first draft compared each pin with the one that is sent. With 100 pins of up to 300,000 rows, a first copy took 9 s of CPU, and 109 s after a key was replaced, for 0.3 s in 0.6.0.
-Now neighbours are compared, and all pins before a corrected one count as corrected. That can refuse a relay that would have been right.
+Now neighbours are compared, and all pins before a corrected one count as corrected. That can refuse a relay that would have been right. In 24 random histories, 13 of 385 copies were refused, against 6 of 384 before.
 The draft also let a pin pass if the receiver had a later pin with those removals. But it may not have merged that one, so only the store that made them is excused.
 
 ## Cost
