@@ -221,7 +221,7 @@ def assert_goes_on_and_keeps(lab, newer):
 def test_a_journal_is_restored_under_running_workers(lab, tmp_path):
     def replace_journal(change):
         """Only the journal's process starts again."""
-        node = psutil.Process(local._Local(one.folder).pids()["node1"])
+        node = psutil.Process(local.Local(one.folder).pids()["node1"])
         node.suspend()
         [process] = [child for child in node.children() if child.cmdline()[-1:] == ["journal"]]
         process.kill()
@@ -285,7 +285,7 @@ def test_a_front_that_is_paused_across_a_restore_spoils_nothing(lab, tmp_path):
     store = (three := lab(3)).up()
     store.create_branch("used").import_rows(rows("dropped"))
     store.delete_branch("used", force=True)
-    described = local._Local(three.folder)
+    described = local.Local(three.folder)
     urls = [setup.client_url([node]) for node in described.cluster.nodes]
     children = psutil.Process(described.pids()["node1"]).children()
     paused = [child for child in children if child.cmdline()[-1] in ("front", "index", "keeper")]
@@ -325,7 +325,7 @@ def test_a_salvage_needs_no_other_step(lab, tmp_path):
             if part.parent == survivor:
                 shutil.copytree(tmp_path / "old" / part.name, part)
 
-    described = local._Local(three.folder)
+    described = local.Local(three.folder)
     assert described.start(described.cluster.nodes, timeout_s=1)
     recover = ["cluster", "recover", three.folder / setup.CLUSTER_FILE, "--salvage", "--yes"]
     subprocess.run([sys.executable, "-m", "hedgerow", *recover], check=True)

@@ -28,7 +28,7 @@ def clock_of(world, errors):
 
         return tell
 
-    return Clock([voter(at) for at in range(len(errors))])
+    return Clock(lambda: [voter(at) for at in range(len(errors))])
 
 
 async def error_of(world, clock):

@@ -1,10 +1,32 @@
 """What clients and nodes must agree on about addresses and messages."""
 
 import ipaddress
+from typing import NamedTuple
 
 DEFAULT_PORT = 7400
 PROTOCOL = 5
 """Raise it with any change to the messages. Clients and nodes refuse to talk to those with another."""
+MAP_HEADER = b"hedgerow-map"
+
+
+class MapNews(NamedTuple):
+    """In a request, the newest map that the client has seen. In an answer, a newer one, and the nodes to call."""
+
+    origin: str = "none"
+    version: int = 0
+    addresses: tuple[str, ...] = ()
+
+    def text(self) -> bytes:
+        return " ".join([self.origin, str(self.version), *self.addresses]).encode()
+
+    @classmethod
+    def parse(cls, text: bytes) -> "MapNews":
+        """One that is malformed says nothing."""
+        try:
+            origin, version, *addresses = text.decode("ascii").split()
+            return cls(origin, int(version), tuple(addresses))
+        except ValueError:
+            return cls()
 
 
 def is_loopback(host: str) -> bool:

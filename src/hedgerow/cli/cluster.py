@@ -1,19 +1,28 @@
-"""Commands that set up, start and stop clusters and nodes."""
+"""Commands that set up, start, change and stop clusters and nodes."""
 
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from hedgerow.api.hosts import DEFAULT_PORT
 from hedgerow.cli.interrupts import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
+from hedgerow.cluster.map.changes import WeakerPromise
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.supervisor import run_node
 from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.errors import InvalidInput
+
+if TYPE_CHECKING:
+    from hedgerow.cluster.machines import Machines
 
 folder_argument = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
 file_argument = click.argument("cluster_file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
@@ -22,11 +31,12 @@ zones_option = click.option(
     type=click.IntRange(1),
     help="An odd number of groups, whose nodes may fail together. Default: the most that fit.",
 )
+wait_option = click.option("--no-wait", is_flag=True, help="Return once the change is recorded.")
 
 
 @click.group()
 def cluster() -> None:
-    """Set up, start and stop a cluster."""
+    """Set up, start, change and stop a cluster."""
 
 
 @cluster.command()
@@ -46,7 +56,9 @@ def up(folder: Path, nodes: int | None, cores: int | None, zones: int | None, ho
     click.echo(f"The token is in {Secrets(started.secrets).admin_token_path}")
     if started.tls:
         click.echo(f"Clients need a copy of {description['ca_file']}, named in HEDGEROW_CA")
-    click.echo(f"{started.survives()} All of its nodes are on this machine.")
+    click.echo(
+        f"{survives(local.current_map(folder), bool(started.s3))} All of its nodes are on this machine."
+    )
     if repairing:
         click.echo(f"Still repairing, and counted as failed until that ends: {', '.join(repairing)}")
 
@@ -85,7 +97,54 @@ def init(
     click.echo(f"  hedgerow node {folder / setup.CLUSTER_FILE} HOST")
     click.echo(f"Clients use {setup.client_url(made.nodes)}")
     click.echo(f"with the token in {secrets.admin_token_path} and the certificate {secrets.ca_path}")
-    click.echo(made.survives())
+    click.echo(survives(first_map(made)))
+
+
+@cluster.command()
+@folder_argument
+@click.argument("hosts", nargs=-1)
+@click.option("--nodes", type=click.IntRange(1, 200), help="Start so many more nodes on this machine.")
+@click.option("--zone", help="Theirs, if the cluster has declared zones. Default: the smallest.")
+@wait_option
+def add(folder: Path, hosts: tuple[str, ...], nodes: int | None, zone: str | None, no_wait: bool) -> None:
+    """Add machines, and move their share of the data to them."""
+    if bool(hosts) == bool(nodes):
+        raise click.UsageError("Give either HOSTS or --nodes.")
+    _change(folder, no_wait, lambda machines: machines.add(hosts, nodes or 0, zone))
+
+
+@cluster.command()
+@folder_argument
+@click.argument("names", nargs=-1, required=True)
+@click.option("--yes", is_flag=True, help="Even if the cluster then survives fewer failures.")
+@wait_option
+def retire(folder: Path, names: tuple[str, ...], yes: bool, no_wait: bool) -> None:
+    """Move all off these nodes, living or dead, and take them out."""
+    try:
+        _change(folder, no_wait, lambda machines: machines.retire(names, yes))
+    except WeakerPromise as error:
+        raise InvalidInput(f"{error}. To go on, give --yes") from None
+
+
+@cluster.command()
+@folder_argument
+@click.argument("name")
+@click.option("--host", help="That of the new machine. Default: the dead one's.")
+@wait_option
+def replace(folder: Path, name: str, host: str | None, no_wait: bool) -> None:
+    """Put an empty node in the place of a dead one."""
+    _change(folder, no_wait, lambda machines: machines.replace(name, host))
+
+
+def _change(folder: Path, no_wait: bool, change: Callable[[Machines], Awaitable[None]]) -> None:
+    from hedgerow.cluster.machines import operating  # `hedgerow node` does without NumPy and Arrow.
+
+    async def run() -> None:
+        async with operating(folder, click.echo, waits=not no_wait) as machines:
+            await change(machines)
+
+    leave_ctrl_c_to_asyncio()
+    asyncio.run(run())
 
 
 @cluster.command()

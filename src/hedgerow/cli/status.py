@@ -75,7 +75,7 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
             (
                 node["name"],
                 node["zone"],
-                _state(node),
+                _state(node) + f" ({node['membership']})" * (node["membership"] != "active"),
                 *(_size(node[figure]) for figure in ("stored_bytes", "disk_free_bytes", "rss_bytes")),
                 _count(node["missing_copies"]),
                 _count(node["index_position"]),
@@ -89,14 +89,16 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
             held = f"{node['refs_keys']:,} keys at revision {node['refs_revision']:,}"
             click.echo(f"{node['name']} leads the refs: {held}.")
             if node["refs_away"]:
-                click.echo(f"The others can restart without the member of {', '.join(node['refs_away'])}.")
+                click.echo(f"The others can restart without {', '.join(node['refs_away'])}.")
     for node in nodes:
         if node["waiting_for"]:
             click.echo(safe(f"{node['name']} is waiting for {node['waiting_for']}"))
         if node["cannot_reach"]:
             click.echo(safe(f"{node['name']} cannot reach {', '.join(node['cannot_reach'])}."))
     if others := [node["name"] for node in nodes if node["same_file"] is False]:
-        click.echo(f"Started with another cluster file than the node that answers: {', '.join(others)}.")
+        click.echo(
+            f"Started with another bucket or endpoint than the node that answers: {', '.join(others)}."
+        )
     if ruined := max((node["beyond_repair"] or 0) - (node["only_in_history"] or 0) for node in nodes):
         click.echo(f"Every copy of {ruined:,} or more objects is damaged or gone: run `hedgerow check`.")
     if past := max(node["only_in_history"] or 0 for node in nodes):
@@ -105,6 +107,8 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
         )
     if cluster.get("kept"):
         click.echo(safe(f"Note: {cluster['kept']}."))
+    if cluster.get("move"):
+        click.echo(safe(cluster["move"]))
     click.echo(f"When all are up: {cluster['survives']}")
     if spare < 0 and all(_state(node) in ("up", "repairing") for node in nodes):
         click.echo("Too many nodes are catching up: stop none until they are up.\n")

@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -14,12 +12,16 @@ import time
 from collections.abc import Coroutine
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import aiohttp
 
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.node.folder import marked_id
+from hedgerow.cluster.node.map_copies import saved_map
+from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.settings import config, ports, setup
+from hedgerow.cluster.settings import config, ports, seeds, setup
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable, WrongStore
@@ -48,64 +50,54 @@ def up(
     """
     folder = Path(folder).resolve()
     if host is not None:
-        _require_own(host)
+        ports.require_own_host(host)
     folder.mkdir(parents=True, exist_ok=True)
     with ports.locked(folder):
         if not (folder / setup.CLUSTER_FILE).exists():
             _create(folder, 3 if nodes is None else nodes, cores, zones, host)
-    local = _Local(folder)
-    members = local.cluster.nodes
+    local = Local(folder)
+    if map := local.newest_map():
+        local.follow(map)
+    members = local.own_nodes()
     if nodes not in (None, len(members)) or cores not in (None, members[0].cores):
         raise InvalidInput(
             f"{folder} holds a cluster of {len(members)} nodes with {members[0].cores} cores each; "
-            f"to change it, edit its {setup.CLUSTER_FILE}"
+            f"use `hedgerow cluster add` or `retire`, or change the cores in its {setup.CLUSTER_FILE}"
         )
-    if zones not in (None, len(local.cluster.zones())):
-        raise InvalidInput(
-            f"{folder} holds a cluster of {len(local.cluster.zones())} zones, which cannot change"
-        )
+    if zones not in (None, count := len(set(map.zones().values()) if map else local.cluster.zones())):
+        raise InvalidInput(f"{folder} holds a cluster of {count} zones, which `up` cannot change")
     if host:
         local.move_to(host)
-    if waiting_for := local.start(local.cluster.nodes, timeout_s=20):
+    if waiting_for := local.start(local.own_nodes(), timeout_s=20):
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
     return local.describe(local.pids())
 
 
 def await_whole(folder: Path | str) -> list[str]:
     """Give the nodes a moment to become whole. Returns the names of those that are not yet."""
-    return _run(_await_whole(_Local(Path(folder).resolve()).cluster))
+    return _run(_await_whole(Local(Path(folder).resolve()).cluster))
+
+
+def current_map(folder: Path | str) -> Map:
+    async def ask() -> Map:
+        async with connected(Local(Path(folder).resolve()).cluster) as (peers, _, _):
+            with contextlib.suppress(Unavailable):
+                await peers.live.fresh()
+            return peers.live.map
+
+    return _run(ask())
 
 
 def start(folder: Path | str, name: str) -> str | None:
     """Start one node and wait until it serves. If it cannot yet, return what it is waiting for."""
-    local = _Local(Path(folder).resolve())
+    local = Local(Path(folder).resolve())
     return local.start([local.cluster.node(name)], timeout_s=1.5)
 
 
 def down(folder: Path | str) -> None:
-    local = _Local(Path(folder).resolve())
+    local = Local(Path(folder).resolve())
     with ports.locked(local.folder):
-        running = {name: pid for name, pid in local.pids().items() if local.is_running(name, pid)}
-        for numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-            for pid in running.values():
-                for number in numbers:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.killpg(pid, number)
-            deadline = time.monotonic() + _STOP_S
-            while any(local.is_running(*node) for node in running.items()) and time.monotonic() < deadline:
-                time.sleep(_POLL_S)
-
-
-def _require_own(host: str) -> None:
-    """The nodes call each other at it, and clients check it against the certificate."""
-    try:
-        family, *_, address = socket.getaddrinfo(host, 0)[0]
-        with socket.socket(family) as probe:
-            probe.bind(address)
-    except (OSError, UnicodeError) as error:
-        raise InvalidInput(f"{host!r:.100} is not a name or an address of this machine: {error}") from None
-    if ipaddress.ip_address(address[0]).is_unspecified:
-        raise InvalidInput(f"give the name or the address at which clients reach this machine, not {host}")
+        local.stop(local.pids())
 
 
 def _create(folder: Path, count: int, cores: int | None, zones: int | None, host: str | None) -> None:
@@ -126,36 +118,100 @@ def _run(work: Coroutine[None, None, T]) -> T:
 
 async def _await_whole(cluster: Cluster) -> list[str]:
     # Imported late: `hedgerow node` loads this module, and a supervisor does without NumPy and Arrow.
-    from hedgerow.cluster.calls.peers import Peers
     from hedgerow.cluster.replicas import whole_nodes
 
-    peers = Peers(cluster, cluster.nodes[0])
     deadline = time.monotonic() + _WHOLE_S
-    try:
+    async with connected(cluster) as (peers, _, _):
         while True:
             whole = await whole_nodes(cluster, peers)
-            late = [node.name for node in cluster.nodes if node.storage and node.name not in whole]
+            late = [node.name for node in peers.live.active() if node.storage and node.id not in whole]
             if not late or time.monotonic() > deadline:
                 return late
             await asyncio.sleep(_POLL_S)
-    finally:
-        await peers.close()
 
 
-class _Local:
+class Local:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self._file = folder / setup.CLUSTER_FILE
+        self.file = folder / setup.CLUSTER_FILE
         self._description = folder / "cluster.json"
-        if not self._file.exists():
+        if not self.file.exists():
             raise NotFound(f"there is no cluster in {folder}")
-        self.cluster: Cluster = config.load(self._file)
+        self.cluster: Cluster = config.load(self.file)
         self._secrets = Secrets(self.cluster.secrets)
         self._spawned: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, nodes: list[Node], timeout_s: float) -> str | None:
         self._spawn(nodes)
         return _run(self._await_serving(nodes, timeout_s))
+
+    def runs_here(self) -> bool:
+        """False for the folder of separate machines."""
+        return self._description.exists()
+
+    def host(self) -> str:
+        return self.own_nodes()[0].host
+
+    def own_nodes(self) -> list[Node]:
+        """Not those that were added by their hosts."""
+        nodes = self.cluster.nodes
+        return [it for it in nodes if not it.serial or Path(it.data).is_relative_to(self.folder)] or nodes
+
+    def newest_map(self) -> Map | None:
+        maps = filter(None, map(saved_map, self.own_nodes()))
+        return max(maps, key=lambda it: it.version, default=None)
+
+    def follow(self, map: Map) -> None:
+        """List the map's machines in the cluster file and in `cluster.json`, and stop those that have left."""
+        with ports.locked(self.folder):
+            self.cluster, own_host = config.load(self.file), self.runs_here() and self.host()
+            wanted: dict[str, setup.Settings] = {
+                it.id: {} for it in self.cluster.nodes if not map.machine(it.id)
+            }
+            for it in map.machines:
+                name, _, serial = it.id.partition("+")
+                is_succeeded = any(
+                    id.partition("+")[0] == name for id in wanted
+                )  # The map may be an old copy.
+                if it.state != "retired" and it.name == name and not is_succeeded:
+                    entry = {"name": name, "host": it.host, "port": it.port, "serial": serial}
+                    entry["data"] = name * (it.host == own_host)
+                    if it.stays or any(node.id == it.id for node in self.cluster.nodes):
+                        wanted[it.id] = {key: cast(str | int, value) for key, value in entry.items() if value}
+            seeds.rewrite(self.file, wanted)
+            self.cluster = config.load(self.file)
+            if self.runs_here():
+                names, pids = {node.name for node in self.cluster.nodes}, self.pids()
+                self.stop({name: pid for name, pid in pids.items() if name not in names})
+                write_private(self._description, json.dumps(self.describe(pids), indent=2).encode())
+
+    def start_new(self, nodes: list[Node]) -> None:
+        """A forerunner's folder is set aside, and not deleted."""
+        for node in nodes:
+            if Path(node.data).exists() and marked_id(node) != node.id:
+                self.stop({name: pid for name, pid in self.pids().items() if name == node.name})
+                Path(node.data).rename(f"{node.data}.replaced-{time.strftime('%Y%m%d-%H%M%S')}")
+        self._spawn(nodes)
+
+    def await_started(self) -> None:
+        self.start([node for node in self.cluster.nodes if node.name in self._spawned], timeout_s=20)
+
+    def require_running(self) -> None:
+        """Raise if a node that was started here has stopped."""
+        for node in self.cluster.nodes:
+            if node.name in self._spawned and self._spawned[node.name].returncode is not None:
+                raise Unavailable(f"{node.name} has stopped. {self._last_words(node)}")
+
+    def stop(self, pids: dict[str, int]) -> None:
+        running = {name: pid for name, pid in pids.items() if self.is_running(name, pid)}
+        for numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+            for pid in running.values():
+                for number in numbers:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.killpg(pid, number)
+            deadline = time.monotonic() + _STOP_S
+            while any(self.is_running(*node) for node in running.items()) and time.monotonic() < deadline:
+                time.sleep(_POLL_S)
 
     def move_to(self, host: str) -> None:
         with ports.locked(self.folder):
@@ -202,7 +258,7 @@ class _Local:
             command = Path(f"/proc/{pid}/cmdline").read_bytes()
         except OSError:
             return False
-        return command.endswith(os.fsencode(f"\0node\0{self._file}\0{name}\0"))
+        return command.endswith(os.fsencode(f"\0node\0{self.file}\0{name}\0"))
 
     def _log(self, node: Node) -> Path:
         return self.folder / f"{node.name}.log"
@@ -219,7 +275,7 @@ class _Local:
             for node in stopped:
                 with self._log(node).open("ab") as log:
                     process = subprocess.Popen(
-                        [sys.executable, "-m", "hedgerow", "node", str(self._file), node.name],
+                        [sys.executable, "-m", "hedgerow", "node", str(self.file), node.name],
                         stdin=subprocess.DEVNULL,
                         stdout=log,
                         stderr=log,
@@ -251,9 +307,7 @@ class _Local:
                     progressing_at = time.monotonic()
                 elif time.monotonic() - progressing_at > timeout_s:
                     return waits[0]
-                for node in late:
-                    if node.name in self._spawned and self._spawned[node.name].returncode is not None:
-                        raise Unavailable(f"{node.name} has stopped. {self._last_words(node)}")
+                self.require_running()
                 if time.monotonic() - began > _START_S:
                     raise Unavailable(f"{late[0].name} is not serving yet. {self._last_words(late[0])}")
                 self._spawn(late)  # a node that was just killed looks alive for a moment

@@ -33,7 +33,9 @@ def nodes_at(*ports):
 
 
 def idle(nodes, node):
-    connection = SimpleNamespace(address=node.address, reusable=True, is_idle=lambda: True, close=list)
+    connection = SimpleNamespace(
+        map_news=b"", address=node.address, reusable=True, is_idle=lambda: True, close=list
+    )
     nodes.keep(connection)
     return connection
 

@@ -60,9 +60,9 @@ if sys.orig_argv[-1] == "front":
     async def land(self, proposal, land=ClusterCommitter.land):
         return None if allowance._has_deputy.get()() else await land(self, proposal)
 
-    def make(self, cluster, me, leader, make=deputy.Deputy.__init__):
+    def make(self, cluster, me, leader, active, make=deputy.Deputy.__init__):
         nodes = list(cluster.nodes)
-        make(self, cluster, me, lambda: nodes[nodes.index(me) - 1])
+        make(self, cluster, me, lambda: nodes[nodes.index(me) - 1], active)
 
     ClusterCommitter.land, deputy.Deputy.__init__, allowance.LONGEST_SECONDS = land, make, 0
     admission.SIZES["write"] = admission.SIZES["upload"] = 1, 128 << 20

@@ -100,7 +100,7 @@ def lab(tmp_path, monkeypatch):
             monkeypatch.setattr(server, name, lambda *_: None)
         cluster = SimpleNamespace(secrets=tmp_path / "secrets", nodes=[])
         me, reach = SimpleNamespace(name="node", data=str(tmp_path)), SimpleNamespace(is_lost=bool)
-        front = server.Front(cluster, me, None, reach)
+        front = server.Front(cluster, me, server.Peers(cluster, me), reach)
         front.engine, front._tokens = object(), SimpleNamespace(caller=caller)
         listener = await asyncio.get_running_loop().create_server(
             partial(exchanges.Exchange, front._answer), "127.0.0.1", 0

@@ -133,7 +133,7 @@ def test_merges_land_while_the_home_beside_the_leader_is_paused(tmp_path):
         store = hedgerow.connect(described["url"], described["token"])
         store.create_branch("main")
         [leader] = asyncio.run(eventually(leaders))
-        children = psutil.Process(local._Local(tmp_path).pids()[leader]).children()
+        children = psutil.Process(local.Local(tmp_path).pids()[leader]).children()
         [home] = [child for child in children if child.cmdline()[-1:] == ["home"]]
         with ThreadPoolExecutor(4) as pool:
             try:

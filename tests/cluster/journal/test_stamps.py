@@ -26,7 +26,7 @@ async def test_a_change_that_writes_no_segment_and_opens_no_epoch_is_stamped(rig
     await rig.refs.commit({}, {"op/a pin": b""})
     assert await is_due()
     engine = SimpleNamespace(refs=rig.refs, objects=objects, store=store)
-    stamping = asyncio.create_task(stamp_forever(rig.cluster, engine, 0))
+    stamping = asyncio.create_task(stamp_forever(len(rig.names), engine, 0))
     await eventually(is_marked)
     stamping.cancel()
     assert not await is_due()

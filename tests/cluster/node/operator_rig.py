@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import subprocess
+import sys
 import time
 import tomllib
 from contextlib import suppress
@@ -29,18 +31,39 @@ def eventually(read, is_right=bool):
 class Site:
     """Nodes are named by single letters, and dealt into zones in turn."""
 
-    def __init__(self, folder, names, zones=None):
+    def __init__(self, folder, names, zones=None, **settings):
         self.folder, self.file = folder, folder / setup.CLUSTER_FILE
         self._ports = iter(ports.reserve(folder, len(names) + 2))
-        setup.create(folder, {"cores": 1}, [self._entry(name) for name in names], zones)
-        self.entries = {entry["name"]: entry for entry in tomllib.loads(self.file.read_text())["nodes"]}
+        setup.create(folder, {"cores": 1, **settings}, [self._entry(name) for name in names], zones)
+        self.read_file()
         self.token = local.up(folder)["token"]
         self.await_up(names[0])
 
     def _entry(self, name):
         return {"name": name, "host": "127.0.0.1", "port": next(self._ports), "data": name}
 
-    def add(self, name, zone):
+    def read_file(self):
+        entries = tomllib.loads(self.file.read_text())["nodes"]
+        self.entries = {entry.get("name", entry["host"]): entry for entry in entries}
+
+    def command(self, name, *arguments):
+        return [sys.executable, "-m", "hedgerow", "cluster", name, self.file.parent, *map(str, arguments)]
+
+    def run(self, *arguments, status=0):
+        """What a `hedgerow cluster` command says."""
+        done = subprocess.run(self.command(*arguments), capture_output=True, text=True, timeout=240)
+        assert done.returncode == status, done.stdout + done.stderr
+        self.read_file()
+        return done.stdout + done.stderr
+
+    def fill(self, names):
+        """Until these nodes hold objects. Returns the digest."""
+        trunk = self.connect().create_branch("main")
+        while not all(self.nodes(names[:1])[name]["objects"] for name in names):
+            trunk.import_rows({"id": [os.urandom(8).hex()], "payload": [os.urandom(20_000)]})
+        return self.connect().snapshot("main").digest()
+
+    def write_in(self, name, zone):
         self.entries[name] = self._entry(name) | {"zone": zone}
         self.edit("")
 
@@ -51,17 +74,12 @@ class Site:
         tables = ("".join(f"{k} = {json.dumps(v)}\n" for k, v in it.items()) for it in self.entries.values())
         self.file.write_text("cores = 1\n" + "".join(f"[[nodes]]\n{table}" for table in tables))
 
-    def remove(self, names):
-        for name in names:
-            del self.entries[name]
-        self.edit("")
-
     def connect(self, names=None, timeout=120):
         addresses = (f"127.0.0.1:{self.entries[name]['port']}" for name in names or self.entries)
         return hedgerow.connect("hedgerow://" + ",".join(addresses), self.token, timeout=timeout)
 
     def pid(self, name, role=None):
-        supervisor = local._Local(self.folder).pids()[name]
+        supervisor = local.Local(self.folder).pids()[name]
         if not role:
             return supervisor
         for pid in group_members(supervisor):
@@ -81,7 +99,7 @@ class Site:
             shutil.rmtree(self.folder / name)
 
     def start(self, name):
-        local.start(self.folder, name)
+        return local.start(self.folder, name)
 
     def refusal(self, name):
         """What the node says as it exits."""
@@ -100,13 +118,7 @@ class Site:
         return {node["name"]: node for node in self.connect(asked).status()["nodes"]}
 
     def await_up(self, asked):
-        """A node with the old file may lack a role that the new one gives it."""
-
-        def is_up(node):
-            lacking = {"indexing", "refs stopped"} if node["same_file"] is False else set()
-            return set(_state(node).split(", ")) <= {"up", *lacking}
-
-        eventually(lambda: self.nodes(asked), lambda nodes: all(map(is_up, nodes.values())))
+        eventually(lambda: self.nodes(asked), lambda nodes: set(map(_state, nodes.values())) == {"up"})
 
     def spare_failures(self, asked=None):
         return self.connect(asked).status()["spare_failures"]

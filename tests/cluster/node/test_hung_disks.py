@@ -11,6 +11,8 @@ from operator_rig import eventually
 
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cli.status import _state
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node.disk_watch import DiskWatch, can_be_spared
 from hedgerow.cluster.node.protocol import Status
 from hedgerow.cluster.node.status import Survey
@@ -80,7 +82,7 @@ def test_the_watch_reads_from_the_disk_too(tmp_path, monkeypatch):
     cluster, ended = config.parse('[[nodes]]\nhost = "a"\ndata = "."', tmp_path), Event()
     monkeypatch.setattr(os, "pread", lambda *_: ended.wait())
     monkeypatch.setattr(DiskWatch, "_can_be_spared", lambda _: asyncio.sleep(0, False))
-    with DiskWatch(cluster, cluster.nodes[0], None) as watch:
+    with DiskWatch(LiveMap(cluster, cluster.nodes[0], first_map(cluster), None), None) as watch:
         try:
             eventually(lambda: watch.waiting_for)
         finally:
@@ -96,6 +98,8 @@ def test_a_node_has_failed_while_the_read_of_one_copy_hangs(tmp_path, monkeypatc
     handlers = blob_handlers(cluster, me)
 
     class Peers:
+        live = LiveMap(cluster, me, first_map(cluster), None)
+
         async def call(self, node, role, method, body):
             if role != "blobs":
                 raise Unavailable("it does not run")
@@ -141,7 +145,7 @@ def test_no_node_is_paused_while_every_disk_is_slow(site, flag):
 )
 def test_a_node_is_spared_only_for_a_majority_of_whole_and_quick_zones(tmp_path, others, expected):
     nodes = (f'[[nodes]]\nhost = "{name}"\nzone = "{zone}"\n' for name, zone in ("ax", "by", "cz", "dz"))
-    assert can_be_spared(config.parse("".join(nodes), tmp_path), 8, others) == expected
+    assert can_be_spared(first_map(config.parse("".join(nodes), tmp_path)), 8, others) == expected
 
 
 @pytest.mark.parametrize("member_seconds, expected", [(0, True), (8, False)])
@@ -152,4 +156,4 @@ def test_the_members_that_hold_no_objects_count_too(tmp_path, member_seconds, ex
         for zone in "xyz"
     )
     others = {"y1": member_seconds, "y2": 0, "z1": 0, "z2": 0}
-    assert can_be_spared(config.parse("".join(nodes), tmp_path), 8, others) == expected
+    assert can_be_spared(first_map(config.parse("".join(nodes), tmp_path)), 8, others) == expected

@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import chain, count, repeat
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -11,14 +12,18 @@ from msgspec.structs import asdict
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cli.status import _state
 from hedgerow.cluster.journal import Status
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node import protocol, status
+from hedgerow.cluster.settings import config
 from hedgerow.errors import Unavailable
 
 
 def surveyed(monkeypatch, positions, logged=900):
-    """The status of three nodes that only hold an index, given the positions that the last one reports."""
+    """The status of three nodes that each hold an index, given the positions that the last one reports."""
     answers = {"a": repeat(900), "b": repeat(900), "c": positions}
-    nodes = [SimpleNamespace(name=name, zone=name, index=True, storage=False, refs=False) for name in answers]
+    text = "".join(f'[[nodes]]\nhost = "{name}"\nindex = true\n' for name in answers)
+    cluster = config.parse(text, Path("/"))
 
     async def call(node, role, *_):
         if role == "home":
@@ -28,12 +33,15 @@ def surveyed(monkeypatch, positions, logged=900):
         return msgpack.encode(position)
 
     async def supervisor(node):
-        return protocol.Status(node.name, 1, True, {}, PROTOCOL, whole_file="same")
+        return protocol.Status(node.name, 1, True, {}, PROTOCOL)
 
     async def usage(_):
         return SimpleNamespace(
             **dict.fromkeys(protocol.Usage.__struct_fields__, 0) | {"cpu_by_role": {}, "stopped": []}
         )
+
+    async def copies(*_):
+        return SimpleNamespace(**dict.fromkeys(status.NodeStatus.__struct_fields__, 0) | {"whole": True})
 
     async def member(*_):
         return Status("following", True, "a", 1, 1, 1, 0, "", None, segments=logged)
@@ -41,10 +49,9 @@ def surveyed(monkeypatch, positions, logged=900):
     monkeypatch.setattr(status.Survey, "_member", member)
     monkeypatch.setattr(status, "Secrets", lambda _: SimpleNamespace(client_context=lambda: None))
     monkeypatch.setattr(status, "Supervisors", lambda _: SimpleNamespace(status=supervisor, usage=usage))
-    cluster = SimpleNamespace(
-        nodes=nodes, secrets="", zones=lambda: answers, whole_digest=lambda: "same", survives=str
-    )
-    found = asyncio.run(status.Survey(cluster, SimpleNamespace(call=call)).status())
+    monkeypatch.setattr(status.Survey, "_copies", copies)
+    live = LiveMap(cluster, cluster.nodes[0], first_map(cluster), None)
+    found = asyncio.run(status.Survey(cluster, SimpleNamespace(call=call, live=live)).status())
     return [_state(asdict(node)) for node in found["nodes"]], found["spare_failures"]
 
 

@@ -26,9 +26,11 @@ def test_health_status_and_the_log_name_clocks_that_stop_writes(tmp_path, monkey
         return AsyncMock(side_effect=lambda: time.time() + ahead)
 
     async def ask():
-        front = server.Front(cluster, cluster.nodes[0], None, None)
+        front = server.Front(cluster, cluster.nodes[0], server.Peers(cluster, cluster.nodes[0]), None)
         front.engine = SimpleNamespace(refs=AsyncMock())
-        front._clock = Clock([voter(0), voter(error), AsyncMock(side_effect=Unavailable("it is down"))])
+        front._clock = Clock(
+            lambda: [voter(0), voter(error), AsyncMock(side_effect=Unavailable("it is down"))]
+        )
         await front._clock._poll_once()
         health = SimpleNamespace(head=SimpleNamespace(path="/health"), send=AsyncMock())
         return await asyncio.gather(front._answer_plainly(health), front._status(), return_exceptions=True)

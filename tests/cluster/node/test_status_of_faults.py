@@ -8,11 +8,12 @@ import pytest
 from click.testing import CliRunner
 from operator_rig import eventually
 from test_status import answer
+from test_status_of_links import spare_of
 
 import hedgerow
 from hedgerow.cli import main
 from hedgerow.cli.status import _echo_cluster, _state
-from hedgerow.cluster.node.status import NodeReport, spare_failures
+from hedgerow.cluster.node.status import NodeReport
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.fetching import is_full
 from hedgerow.cluster.settings import config
@@ -39,38 +40,26 @@ def test_a_paused_or_silent_process_is_a_failure(site):
     )
 
 
-def test_no_failure_is_safe_while_a_zone_has_yet_to_hear_of_its_new_share(site):
-    site = site("abcd")
-    site.lose("d")
-    site.remove("d")
-    site.restart("b")
-    nodes = site.nodes("b")
-    assert [node["same_file"] for node in nodes.values()] == [False, True, False]
-    assert site.spare_failures("b") <= 0
-    site.restart("ac")
-    eventually(lambda: site.spare_failures("b") == 1)
-
-
 def test_a_node_that_knows_of_missing_copies_is_a_failure(tmp_path):
     cluster = config.parse("".join(f'[[nodes]]\nhost = "{name}"\n' for name in "abc"), tmp_path)
     reports = [NodeReport(it.name, it.zone, True, refs_serving=True, whole=True) for it in cluster.nodes]
-    assert spare_failures(cluster, reports) == 1
+    assert spare_of(cluster, reports) == 1
     reports[0].missing_copies = 1
-    assert spare_failures(cluster, reports) == 0
+    assert spare_of(cluster, reports) == 0
 
 
 def test_an_object_beyond_repair_fails_no_node_and_allows_no_failure(tmp_path, capsys):
     cluster = config.parse("".join(f'[[nodes]]\nhost = "{name}"\n' for name in "abc"), tmp_path)
     figures = {"refs_serving": True, "whole": True, "missing_copies": 1, "beyond_repair": 1}
     reports = [NodeReport(it.name, it.zone, True, **figures) for it in cluster.nodes]
-    assert spare_failures(cluster, reports) == 0
+    assert spare_of(cluster, reports) == 0
     nodes = msgspec.to_builtins(reports)
     assert set(map(_state, nodes)) == {"up"}
     _echo_cluster({"nodes": nodes, "spare_failures": 0, "survives": ""})
     assert "Every copy of 1 or more objects is damaged" in capsys.readouterr().out
     reports[0].missing_copies, reports[1].up = 2, False
     assert _state(msgspec.to_builtins(reports[0])) == "repairing"
-    assert spare_failures(cluster, reports) == -1
+    assert spare_of(cluster, reports) == -1
 
 
 @pytest.mark.parametrize("room, expected", [(1, True), (PART_BYTES - 1, True), (10 * PART_BYTES, False)])

@@ -20,8 +20,8 @@ from hedgerow.cli.status import _state
 from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.node import supervisor
-from hedgerow.cluster.node.changes import Changes
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.node import admission, supervisor
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Prober
 from hedgerow.cluster.node.status import NodeReport, Survey, spare_failures
@@ -46,6 +46,10 @@ def well(node):
     return NodeReport(node.name, node.zone, True, index_position=0 if node.index else None, **known)
 
 
+def spare_of(cluster, reports):
+    return spare_failures(first_map(cluster), {it.name: it for it in reports})
+
+
 def moved(cluster, name, role, port):
     """The cluster as a node sees it whose packets for that role go astray."""
     replace = msgspec.structs.replace
@@ -61,10 +65,11 @@ def test_one_closed_port_between_two_other_nodes_allows_no_failure(tmp_path, rol
         async with AsyncExitStack() as stack:
             for node in cluster.nodes:
                 seen = moved(cluster, "b", role, closed) if node.name == "c" else cluster
-                stack.push_async_callback((peers := Peers(cluster, node)).close)
+                stack.push_async_callback((peers := Peers(seen, node)).close)
                 for each in config.ROLES:
                     handlers = Prober(seen, node, peers, None).handlers()
                     stack.push_async_callback((await serve(cluster, node, each, handlers)).close)
+            stack.push_async_callback((peers := Peers(cluster, node)).close)
             survey = Survey(cluster, peers)
             survey._report = lambda node: asyncio.sleep(0, well(node))
             async with survey._supervisors:
@@ -80,6 +85,8 @@ def test_a_call_that_fails_once_is_no_broken_link(tmp_path):
     cluster, calls = create(tmp_path, "abc"), []
 
     class Stumbling:
+        live = Peers(cluster, cluster.nodes[0]).live
+
         async def call(self, *_):
             calls.append(1)
             if len(calls) == 1:
@@ -99,14 +106,14 @@ def test_broken_links_use_up_the_spare_failures_and_are_no_outage(tmp_path, name
     reports = list(map(well, cluster.nodes))
     for report in reports:
         report.up, report.cannot_reach = report.name not in down, ["x:1"] * (report.name in cut_off)
-    assert spare_failures(cluster, reports) == expected
+    assert spare_of(cluster, reports) == expected
 
 
 @contextmanager
 def running(folder, name, table):
     create(folder, "abc")
     with (folder / setup.CLUSTER_FILE).open("a") as file:
-        file.write(f"\n[{name}]\n" + setup._table(table))
+        file.write(f"\n[{name}]\n" + setup.table(table))
     try:
         cluster = local.up(folder)
         store = hedgerow.connect(cluster["nodes"][0]["url"], cluster["token"], timeout=120)
@@ -149,7 +156,9 @@ def test_a_key_that_can_only_read_is_no_bucket(tmp_path):
 
         async def failure():
             me = cluster.nodes[0]
-            handler = Prober(cluster, me, None, open_objects(cluster, me, None)).handlers()[REACH.name]
+            handler = Prober(cluster, me, Peers(cluster, me), open_objects(cluster, me, None)).handlers()[
+                REACH.name
+            ]
             return REACH.answer_in(await handler(msgspec.msgpack.encode([]))).bucket
 
         assert asyncio.run(failure()) == ""
@@ -220,7 +229,9 @@ def test_a_bucket_at_its_quota_is_no_bucket(tmp_path, quota):
         Path((me := cluster.nodes[0]).data).mkdir(exist_ok=True)
 
         async def failure():
-            handler = Prober(cluster, me, None, open_objects(cluster, me, None)).handlers()[REACH.name]
+            handler = Prober(cluster, me, Peers(cluster, me), open_objects(cluster, me, None)).handlers()[
+                REACH.name
+            ]
             return REACH.answer_in(await handler(msgspec.msgpack.encode([]))).bucket
 
         async def is_refused():
@@ -240,12 +251,12 @@ def test_a_bucket_at_its_quota_is_no_bucket(tmp_path, quota):
 
 
 def test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused(tmp_path, monkeypatch):
-    async def admit(changes, supervisors):
+    async def admit(*arguments, compare=admission.compare_buckets):
         """Both listen before either asks, and both ask before either goes on."""
         await both.wait()
         with suppress(InvalidInput):
-            await changes._check_bucket(supervisors)
-            admitted.append(changes)
+            await compare(*arguments)
+            admitted.append(arguments)
         await both.wait()
         raise InvalidInput("it goes no further")
 
@@ -261,6 +272,6 @@ def test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused(tmp_
 
     cluster, both, admitted = create(tmp_path, "abc"), asyncio.Barrier(2), []
     (secrets := Secrets(cluster.secrets)).certify(["127.0.0.1"])
-    monkeypatch.setattr(Changes, "admit", admit)
+    monkeypatch.setattr(admission, "compare_buckets", admit)
     asyncio.run(run())
     assert len(admitted) < 2

@@ -135,7 +135,7 @@ def test_a_folder_is_refused_by_another_cluster_or_zone(tmp_path):
     Folder(ours, ours.nodes[0]).take()
     assert Folder(ours, ours.nodes[0]).has_joined()
     for cluster, position in [(ours, 1), (theirs, 0)]:
-        with pytest.raises(InvalidInput, match="another cluster's, or the node's zone"):
+        with pytest.raises(InvalidInput, match="another cluster's, machine's or release's"):
             Folder(cluster, cluster.nodes[position]).take()
 
 

@@ -42,6 +42,8 @@ class Connection:
     ) -> None:
         self.address = address
         self.reusable = True
+        self.map_news = b""
+        """What the last answer said of the cluster's map."""
         self.progressed_at: float | None = None
         """When the node last took more of this request, or gave more of its answer."""
         self.silence_seconds = silence_seconds
@@ -78,14 +80,14 @@ class Connection:
         return self.reusable and not self._input
 
     def post(
-        self, path: str, token: str, body: bytes | memoryview, deadline: float
+        self, path: str, token: str, body: bytes | memoryview, deadline: float, header: str = ""
     ) -> tuple[int, memoryview]:
         """The status and the body of the answer. The deadline is in `time.monotonic` seconds.
 
         It starts again whenever the node says that more of the request has come, and no answer that moves is cut off.
         """
         head = (
-            f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n"
+            f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n{header}"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode()
         self._began = self._moved_at = time.monotonic()
@@ -103,7 +105,7 @@ class Connection:
         while not (answer := self._final_head()):
             self._check()
             self._input += self._await(lambda: _nonempty(self._socket.recv(heads.MAX_BYTES)))
-        content = self._body(answer)
+        content, self.map_news = self._body(answer), answer.map
         if not answer.keeps_alive:
             # A front that served the request is sending us on to another of its node, which is known to be well.
             self._is_sent_on = self.reusable = answer.status == HTTPStatus.OK

@@ -5,6 +5,8 @@ from http import HTTPStatus
 
 import httptools
 
+from hedgerow.api.hosts import MAP_HEADER
+
 MAX_BYTES = 1 << 16
 _END = b"\r\n\r\n"
 
@@ -21,6 +23,7 @@ class Head:
         self.size = len(text)
         self.body_size: int | None = None
         self.keeps_alive = False
+        self.map = b""
         self._parser = httptools.HttpResponseParser(self)
         try:
             self._parser.feed_data(text)
@@ -41,8 +44,10 @@ class Head:
         return None
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if name.lower() == b"content-length":
+        if (name := name.lower()) == b"content-length":
             self.body_size = int(value)
+        elif name == MAP_HEADER:
+            self.map = value
 
     def on_headers_complete(self) -> None:
         self.keeps_alive = self._parser.should_keep_alive()

@@ -17,6 +17,7 @@ from math import exp, inf, log
 from statistics import median_low
 from time import monotonic
 
+from hedgerow.api.hosts import MAP_HEADER, MapNews, is_loopback
 from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection
 
 SILENCE_SECONDS = 1.5
@@ -85,6 +86,10 @@ class Nodes:
 
     def __init__(self, addresses: Iterable[Address], tls: ssl.SSLContext | None) -> None:
         self.all = {address: Node(address, self) for address in addresses}
+        """It is replaced, and never changed, since other threads may be reading it."""
+        self._map, self._learning = MapNews(), threading.Lock()
+        self.map_header = _header(self._map)
+        self._given, self._listed = set(self.all), set[Address]()
         self.tls = tls
         self._idle: deque[Connection] = deque()
         self._usual: dict[type, float] = {}
@@ -110,7 +115,28 @@ class Nodes:
         connection = self._take([wanted] if wanted else []) or self._take(
             list(self._idle)[:: -1 if newest else 1]
         )
-        return connection, self.all[connection.address] if connection else self._cheapest(None)
+        if connection:
+            return connection, self.all.get(connection.address) or Node(connection.address, self)
+        return None, self._cheapest(None)
+
+    def learn(self, news: MapNews, addresses: set[Address]) -> None:
+        """Follow the cluster's machines, if the URL named several, and any as the cluster does.
+
+        One address alone means that node, and unknown ones may be tunnels or proxies.
+        """
+        with self._learning:
+            if news.origin == self._map.origin and news.version <= self._map.version:
+                return
+            self._map, self.map_header = news, _header(news)
+            self._listed |= addresses
+            if len(self._given) > 1 and self._given & self._listed:
+                safe = {it for it in addresses if self.tls or is_loopback(it[0])}
+                if wanted := safe | (self._given - self._listed):
+                    self.all = {it: self.all.get(it) or self._unchecked(it) for it in wanted}
+
+    def _unchecked(self, address: Address) -> Node:
+        """No call goes to it before it has passed a check."""
+        return Node(address, self, is_down=True, failed_at=monotonic(), check_at=0)
 
     def keep(self, connection: Connection) -> None:
         if connection.reusable and len(self._idle) < _MAX_IDLE:
@@ -152,7 +178,7 @@ class Nodes:
     def _take(self, connections: list[Connection]) -> Connection | None:
         most_cost = 0.0
         for connection in connections:
-            node = self.all[connection.address]
+            node = self.all.get(connection.address) or self._unchecked(connection.address)
             if not node.is_down and (cost := node.cost()) > 2 + _SPARE_COST:
                 most_cost = most_cost or self._most_cost()
                 if cost > most_cost:
@@ -180,3 +206,7 @@ class Nodes:
         finally:
             now = monotonic()
             node.check_at = now + min(max(now - node.failed_at, _CHECK_SECONDS), _LONGEST_CHECK_SECONDS)
+
+
+def _header(news: MapNews) -> str:
+    return (b"%b: %b\r\n" % (MAP_HEADER, news._replace(addresses=()).text())).decode()

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pyarrow as pa
 
 from hedgerow.api import limits
-from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
+from hedgerow.api.hosts import DEFAULT_PORT, MapNews, is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
 from hedgerow.client.http.connection import Address, Connection
@@ -68,7 +68,7 @@ class Remote:
         try:
             connection = connection or Connection(node.address, nodes.tls, nodes.silence_seconds, node)
             connection.silence_seconds = nodes.silence_seconds
-            status, answer = connection.post(path, self._token, body, deadline)
+            status, answer = connection.post(path, self._token, body, deadline, nodes.map_header)
             decoded = _decode(status, answer, request)
         except BaseException as error:
             if connection:
@@ -89,6 +89,9 @@ class Remote:
         finally:
             node.calls.remove(call)
         nodes.note_answer(node, status)
+        if connection.map_news:
+            news = MapNews.parse(connection.map_news)
+            nodes.learn(news, set(map(_parse, news.addresses)))
         nodes.keep(connection)
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             thread.last, thread.failed = connection, None

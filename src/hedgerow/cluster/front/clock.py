@@ -16,7 +16,6 @@ from statistics import median_low
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import abandon, spawn
 
@@ -32,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 
 class Clock:
-    def __init__(self, voters: Sequence[Callable[[], Awaitable[float]]]) -> None:
+    def __init__(self, voters: Callable[[], Sequence[Callable[[], Awaitable[float]]]]) -> None:
         """Each voter tells its time, in seconds since 1970."""
         self._voters = voters
         self._offset: float | None = None
@@ -43,8 +42,8 @@ class Clock:
         self._polling: asyncio.Task[None] | None = None
 
     @classmethod
-    def of(cls, cluster: Cluster, peers: Peers) -> "Clock":
-        return cls([partial(_TIME.call, peers, node, None) for node in cluster.nodes if node.refs])
+    def of(cls, peers: Peers) -> "Clock":
+        return cls(lambda: [partial(_TIME.call, peers, node, None) for node in peers.live.voters()])
 
     async def now(self) -> datetime:
         now = await self._earliest()
@@ -95,8 +94,8 @@ class Clock:
         more than the range.
         """
         offsets: list[float] = []
-        majority = len(self._voters) // 2 + 1
-        asking = [asyncio.create_task(_offset_of(voter)) for voter in self._voters]
+        asking = [asyncio.create_task(_offset_of(voter)) for voter in self._voters()]
+        majority = len(asking) // 2 + 1
         for answer in asyncio.as_completed(asking):
             if (offset := await answer) is not None:
                 offsets.append(offset)

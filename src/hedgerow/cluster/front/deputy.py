@@ -29,10 +29,13 @@ _AT_ONCE = 4
 
 
 class Deputy:
-    def __init__(self, cluster: Cluster, me: Node, leader: Callable[[], Node | None]) -> None:
+    def __init__(
+        self, cluster: Cluster, me: Node, leader: Callable[[], Node | None], nodes: Callable[[], list[Node]]
+    ) -> None:
         self._cluster = cluster
         self._me = me
         self._leader = leader
+        self._nodes = nodes
         self._threads = Pool(_AT_ONCE)
 
     def exists(self) -> bool:
@@ -53,7 +56,7 @@ class Deputy:
             raise Unavailable("no other node is known to lead the refs")
         with suppress(Unavailable):
             return self._send(leader, HANDED_OVER, token, request, data)
-        others = [node for node in self._cluster.nodes if node.name not in (leader.name, self._me.name)]
+        others = [node for node in self._nodes() if node not in (leader, self._me)]
         for node in random.sample(others, min(_TRIALS, len(others))):
             with suppress(Unavailable):
                 return self._send(node, ON_TRIAL, token, request, data)

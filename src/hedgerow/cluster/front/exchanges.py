@@ -17,6 +17,7 @@ from typing import cast
 
 import httptools
 
+from hedgerow.api.hosts import MAP_HEADER
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
@@ -46,6 +47,7 @@ class Head:
     def __init__(self, text: bytes) -> None:
         self.path = self.query = self.authorization = ""
         self.size: int | None = None
+        self.map = b""
         self.is_bodiless = self.keeps_alive = self.is_chunked = False
         self._parser = httptools.HttpRequestParser(self)
         try:
@@ -65,6 +67,8 @@ class Head:
             self.size = int(value)
         elif name == b"authorization":
             self.authorization = value.strip().decode(errors="replace")
+        elif name == MAP_HEADER:
+            self.map = value
         elif name == b"transfer-encoding":
             self.is_chunked = True
 
@@ -93,6 +97,8 @@ class Exchange(asyncio.BufferedProtocol):
         """Whether the connection outlives the current answer. `answer` may clear it."""
         self.stops_if_lost = False
         """While it is set, `answer` is cancelled if the client goes."""
+        self.header = b""
+        """One more line for the head of the current answer."""
         self._shown_bytes = 0
         self._is_interrupted = False
         self._answer = answer
@@ -166,11 +172,12 @@ class Exchange(asyncio.BufferedProtocol):
         if self._unread_bytes <= len(self._held):
             self._held, self._unread_bytes = self._held[self._unread_bytes :], 0
         size = sum(map(len, parts))
-        head = b"%bContent-Length: %d\r\nContent-Type: %b\r\nConnection: %b\r\n\r\n" % (
+        head = b"%bContent-Length: %d\r\nContent-Type: %b\r\nConnection: %b\r\n%b\r\n" % (
             _STATUS_LINES[status],
             size,
             content_type.encode() or b"application/octet-stream",
             b"keep-alive" if self._is_reusable() else b"close",
+            self.header,
         )
         pieces: list[Bytes] = [head]
         if not self.head.is_bodiless and size <= JOINED_BYTES:
@@ -276,7 +283,7 @@ class Exchange(asyncio.BufferedProtocol):
         head = self.head = _parsed(text if end >= 0 else b"")
         is_endless = head.is_chunked or not head.path
         self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else head.size or 0
-        self._shown_bytes, self.keeps_alive = self.moved_bytes, head.keeps_alive
+        self._shown_bytes, self.keeps_alive, self.header = self.moved_bytes, head.keeps_alive, b""
         if not head.path:
             await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
         return bool(head.path)

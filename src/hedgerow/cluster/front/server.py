@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
@@ -27,10 +27,12 @@ from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
 from hedgerow.cluster.front.listener import Acceptor
+from hedgerow.cluster.front.map_news import Herald
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.front.slow_log import SlowLog, Visit
 from hedgerow.cluster.front.transfers import Transfers
 from hedgerow.cluster.home.enrich import ClusterCoordinator
+from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.node.loads import Loads
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -59,6 +61,7 @@ _OWN_TROUBLE = OSError, MemoryError, ImportError
 """A lack of descriptors or memory, or a failing disk, even in a late import. Another node may well succeed."""
 _LIFE_SECONDS = 0.2
 """Between signs of life. The first must come well within the client's `HASTY_SECONDS`."""
+_MAP_SECONDS = 0.5
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
 _PLAIN_PATHS = "/alive", "/health", "/metrics"
@@ -74,11 +77,14 @@ class Front:
         peers: Peers,
         reach: Reach,
         kept: Callable[[], str] = str,
-        leader: Callable[[], Node | None] | None = None,
+        refs: JournalRefs | None = None,
     ) -> None:
         self._kept = kept
         self._reach = reach
-        self._deputy = Deputy(cluster, me, leader or (lambda: me))
+        self._deputy = Deputy(cluster, me, lambda: refs.leader if refs else me, peers.live.active)
+        self._refs = refs
+        self._live = peers.live
+        self._herald = Herald(peers.live)
         self._cluster = cluster
         self._me = me
         self._secrets = Secrets(cluster.secrets)
@@ -98,7 +104,7 @@ class Front:
         gates = *self._gates.values(), *self._handed_over_gates.values()
         self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
         self._gathering = Gathering(Loads())
-        self._clock = Clock.of(cluster, peers)
+        self._clock = Clock.of(peers)
         self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
 
     async def listen(self) -> None:
@@ -119,7 +125,11 @@ class Front:
     async def _status(self) -> dict[str, Any]:
         disagreement = self._clock.disagreement()
         waiting = {self._me.name: f"the time: {disagreement}"} if disagreement else None
-        return await self._survey.status(self._count_needed, waiting)
+        if self._refs:
+            with suppress(Unavailable, TimeoutError):  # A command that has just returned must show.
+                await asyncio.wait_for(self._live.fresh(), _MAP_SECONDS)
+        status = await self._survey.status(self._count_needed, waiting)
+        return status | {"move": await self._survey.progress(self._refs) if self._refs else ""}
 
     async def _count_needed(self) -> int:
         engine = self._ready()
@@ -237,6 +247,7 @@ class Front:
         visit.token = caller.token
         if path == _STATUS_PATH:
             return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
+        http.header = await self._herald.answer(http.head.map)
         kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
             raise InvalidInput(f"{path!r:.80} is not a request, or came without its length")

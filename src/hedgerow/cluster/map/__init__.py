@@ -2,5 +2,5 @@
 
 `record` is the stored value, `changes` makes each map from the last, with new `rows`, and `coverage` says how safe an
 object is. `first` makes the first, and `live` is how a process holds the current one.
-See journal/cluster-map.md.
+`stored` keeps it among the refs. See journal/cluster-map.md.
 """

@@ -18,8 +18,10 @@ from typing import IO
 
 import psutil
 
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.settings.config import Cluster, Node, majority
+from hedgerow.cluster.settings.config import majority
 
 HUNG_SECONDS = 3
 _TIMES_SLOWER = 4
@@ -28,20 +30,18 @@ _REST_SECONDS = 1
 _PROBES_REMEMBERED = 20
 
 
-def can_be_spared(cluster: Cluster, seconds: float, others: Mapping[str, float]) -> bool:
+def can_be_spared(map: Map, seconds: float, others: Mapping[str, float]) -> bool:
     """Whether most zones, and most members, have only far quicker disks. A load that slows all pauses none."""
-    quick = {name for name, longest in others.items() if longest * _TIMES_SLOWER <= seconds}
-    zones, members = list(cluster.zones().values()), [[member] for member in cluster.members()]
-    return all(
-        sum(all(node.name in quick for node in voter) for voter in voters) >= majority(voters)
-        for voters in (zones, members)
-    )
+    quick = {id for id, longest in others.items() if longest * _TIMES_SLOWER <= seconds}
+    zones = {it.zone for it in map.machines if it.storage and it.state == "active"}
+    slow = {it.zone for it in map.machines if it.storage and it.state == "active" and it.id not in quick}
+    return len(quick.intersection(map.voters)) >= majority(map.voters) and len(zones - slow) > map.layout.f
 
 
 class DiskWatch(AbstractContextManager["DiskWatch"]):
-    def __init__(self, cluster: Cluster, me: Node, tls: ssl.SSLContext) -> None:
-        self._cluster = cluster
-        self._me = me
+    def __init__(self, live: LiveMap, tls: ssl.SSLContext) -> None:
+        self._live = live
+        self._me = live.me
         self._tls = tls
         self._files: dict[int, IO[bytes]] = {}
         """One with no name on each device of the data folder, whose parts may be mounted apart."""
@@ -102,11 +102,11 @@ class DiskWatch(AbstractContextManager["DiskWatch"]):
                 os.pread(file, 8, 0)
 
     async def _can_be_spared(self) -> bool:
-        nodes = [node for node in self._cluster.nodes if node.zone != self._me.zone]
+        nodes = [node for node in self._live.nodes.values() if node.zone != self._live.me.zone]
         async with Supervisors(self._tls) as supervisors:
             statuses = await supervisors.statuses(nodes)
-        others = {status.name: status.disk_seconds for status in statuses if status}
-        return can_be_spared(self._cluster, self._waits[-1], others)
+        others = {node.id: it.disk_seconds for node, it in zip(nodes, statuses, strict=True) if it}
+        return can_be_spared(self._live.map, self._waits[-1], others)
 
     def _pause(self) -> None:
         self._paused.update(psutil.Process().children())

@@ -76,6 +76,9 @@ class Founding:
         upgrading = sum(state.is_upgrading for state in states.values())
         # A node of 0.3.0 needs no other node to write to an existing etcd.
         _require(nodes, waiver, nodes if upgrading and self._cluster.etcd else members)
+        for node, status in nodes.items():
+            if status and status.file != self._cluster.digest():
+                raise Waiting(f"{node.name} to be started with the same cluster file as the others")
         founded = sum(state.has_journal for state in states.values())
         is_enough = founded >= (1 if waiver.salvage else majority(self._members))
         if is_enough and all(state.has_journal or state.is_done for state in states.values()):
@@ -132,6 +135,3 @@ def _require(statuses: dict[Node, Status | None], waiver: Waiver, needed: dict[N
         raise Waiting(
             f"{', '.join(absent)}: with no quorum, the refs start only when every member is present"
         )
-    for node, status in needed.items():
-        if status and node.refs and not status.founding:
-            raise Waiting(f"{node.name} to be started with the same cluster file as the others")

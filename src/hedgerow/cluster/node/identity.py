@@ -14,8 +14,9 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.journal import JournalRefs, ask_status
+from hedgerow.cluster.journal import ask_status
 from hedgerow.cluster.node.looks import Looks
+from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.engine import identity
@@ -61,7 +62,7 @@ async def check_bucket(cluster: Cluster, peers: Peers) -> None:
     """Raise unless most members name our bucket. A copy of it has its marks, and would pass for it."""
     if not (ours := cluster.bucket()):
         return
-    asking, named = [spawn(ask_status(peers, node)) for node in cluster.members()], list[str | None]()
+    asking, named = [spawn(ask_status(peers, node)) for node in peers.live.voters()], list[str | None]()
     try:
         for answer in asyncio.as_completed(asking):
             with suppress(Unavailable):
@@ -79,19 +80,24 @@ class IdentityWatch:
     """One process's check that the node's disk is not another store's, and that the refs stay the same refs."""
 
     def __init__(
-        self, me: Node, refs: Refs, check_bucket: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self,
+        me: Node,
+        refs: Refs,
+        check_bucket: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
+        read_map: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     ) -> None:
         self.is_foreign = False
         """Whether the disk has been found to be another store's."""
         self._me = me
         self._refs = refs
         self._check_bucket = check_bucket
+        self._read_map = read_map
         self._seen: identity.Identity | None = None
         self._disk = FolderObjects(Path(me.data, "objects"))
         self._refusal: str | None = f"{me.name} has yet to check its disk against the refs"
 
     async def check_disk(self) -> None:
-        """Each role calls it before it uses any object."""
+        """Each role calls it before it uses any object. The process then has the current map."""
         await self._check_bucket()
         stores = {mark.store for mark in marks.parse(await self._disk.marks()) if mark.stamps}
         if stores and (found := await identity.read(self._refs)) and found.store.id not in stores:
@@ -101,7 +107,9 @@ class IdentityWatch:
             )
             self.is_foreign = True
             raise WrongStore(self._refusal)
-        self._refusal, self.is_foreign = None, False
+        self.is_foreign = False
+        await self._read_map()
+        self._refusal = None
 
     def guard(self, handlers: Mapping[str, Handler], but: Collection[str] = ()) -> dict[str, Handler]:
         """These handlers, which refuse until the disk has passed."""
@@ -147,9 +155,9 @@ class IdentityWatch:
         return found
 
 
-async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn:
+async def stamp_forever(nodes: int, engine: Engine, rank: int) -> NoReturn:
     """Stamp while the store changes. The keeper of each rank steps in if those before it do not."""
-    seconds = max(WATCH_SECONDS, len(cluster.nodes) / _NODES_A_SECOND)
+    seconds = max(WATCH_SECONDS, nodes / _NODES_A_SECOND)
     clock, next_warning = asyncio.get_running_loop().time, 0.0
 
     async def stamp_if_due() -> str:
@@ -167,19 +175,16 @@ async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn
 
 async def note_salvage(cluster: Cluster) -> None:
     """Start a new history, and wait for every process to notice. No mark need show the last second's writes."""
-    me = cluster.nodes[0]
-    peers = Peers(cluster, me)
-    refs = JournalRefs(cluster, peers)
 
-    async def stamp() -> None:
+    async def stamp(peers: Peers, refs: Refs) -> None:
         if found := await identity.read(refs):
-            await identity.stamp(refs, open_objects(cluster, me, peers), found.store, salvaged=True)
+            await identity.stamp(
+                refs, open_objects(cluster, peers.live.me, peers), found.store, salvaged=True
+            )
             await asyncio.sleep(2 * WATCH_SECONDS)
 
     try:
-        async with asyncio.timeout(_SALVAGE_SECONDS):
-            await when_available(stamp)
+        async with asyncio.timeout(_SALVAGE_SECONDS), connected(cluster) as (peers, refs, _):
+            await when_available(partial(stamp, peers, refs))
     except TimeoutError:
         raise Unavailable("the refs are salvaged, but too few nodes answer: restart every node") from None
-    finally:
-        await peers.close()

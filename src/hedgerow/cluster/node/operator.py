@@ -1,11 +1,13 @@
 """What an operator can do when the nodes will not go on by themselves."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
+from contextlib import asynccontextmanager
 from time import monotonic
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.node.map_copies import connect, learn_from_others
 from hedgerow.cluster.node.protocol import Supervisors, Waiver
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets
@@ -17,20 +19,36 @@ _START_S = 120.0
 """For a journal's process that waits for nothing but its machine, and the reading of its files."""
 
 
+@asynccontextmanager
+async def connected(cluster: Cluster) -> AsyncIterator[tuple[Peers, journal.JournalRefs, Supervisors]]:
+    """From outside the cluster, with the newest map that any node has."""
+    peers, refs = connect(cluster, cluster.nodes[0])
+    try:
+        async with Supervisors(Secrets(cluster.secrets).client_context()) as supervisors:
+            await learn_from_others(cluster, peers.live, supervisors)
+            if not peers.live.map.machines:
+                raise Unavailable("no node of the cluster answers")
+            yield peers, refs, supervisors
+    finally:
+        await peers.close()
+
+
 async def recover(cluster: Cluster, without: Collection[str], salvage: bool = False) -> None:
     """Start the refs without the nodes `without`, which must be stopped, and hold a minority of the members.
 
     With `salvage`, if too few folders are left for that, start from the best one alone.
     """
-    waiver = Waiver(frozenset(cluster.node(name).name for name in without), salvage)
-    members = cluster.members()
-    present = [node for node in members if node.name not in waiver.without]
-    if len(present) < majority(members):
-        raise InvalidInput(
-            f"at least {majority(members)} of the {len(members)} members of the refs must be present"
-        )
-    async with Supervisors(Secrets(cluster.secrets).client_context()) as supervisors:
-        statuses = await supervisors.statuses(members)
+    async with connected(cluster) as (peers, _, supervisors):
+        members = peers.live.voters()
+        if unknown := set(without) - {node.name for node in peers.live.nodes.values()}:
+            raise InvalidInput(f"no node is named {min(unknown)!r}")
+        waiver = Waiver(frozenset(without), salvage)
+        present = [node for node in members if node.name not in without]
+        if len(present) < majority(members):
+            raise InvalidInput(
+                f"at least {majority(members)} of the {len(members)} members of the refs must be present"
+            )
+        statuses = await asyncio.gather(*map(supervisors.own_status, members))
         if any(status and status.is_voter for status in statuses):
             raise InvalidInput("the refs have a quorum, and need no recovery")
         for node, status in zip(members, statuses, strict=True):
@@ -38,12 +56,8 @@ async def recover(cluster: Cluster, without: Collection[str], salvage: bool = Fa
                 raise InvalidInput(f"{node.name} is running, and cannot be left out")
             if not status and node in present:
                 raise Unavailable(f"{node.name} does not answer: start it, or leave it out too")
-        peers = Peers(cluster, present[0])
-        try:
-            await _await_journals(supervisors, peers, present, waiver)
-            await journal.recover(cluster, peers, waiver.without, salvage)
-        finally:
-            await peers.close()
+        await _await_journals(supervisors, peers, present, waiver)
+        await journal.recover(cluster, peers, waiver.without, salvage)
 
 
 async def _await_journals(

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from hedgerow.api.hosts import PROTOCOL
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 
@@ -67,16 +68,15 @@ class Status(msgspec.Struct):
     is_voter: bool | None = None
     """Whether its member of the journal counts in quorums, under a leader. None if it has no member."""
     file: str | None = None
-    """The digest of its cluster file's machines."""
-    whole_file: str | None = None
-    storage: list[str] | None = None
-    """The nodes on which it looks for copies."""
+    """The digest of the founders in its cluster file."""
     bucket: str | None = None
     """Where it keeps the objects. It says so before it asks the others, which may be starting too."""
-    has_compared: bool = False
-    """Whether it has found the change from an earlier file to be safe."""
     disk_seconds: float = 0
     """The longest that its disk has lately kept a small write waiting."""
+    endpoint: str | None = None
+    serial: str = ""
+    map_origin: str = ""
+    map_version: int = 0
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""
@@ -112,11 +112,19 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
         except Unavailable:
             return None
 
+    async def own_status(self, node: Node) -> Status | None:
+        """None, too, if another machine has taken its address."""
+        status = await self.status(node)
+        return status if status and status.serial == node.serial else None
+
     async def statuses(self, nodes: Sequence[Node]) -> list[Status | None]:
-        return await asyncio.gather(*map(self.status, nodes))
+        return await asyncio.gather(*(self.status(node) for node in nodes))
 
     async def usage(self, node: Node) -> Usage:
         return await self._call(node, "usage", None, Usage, _USAGE_S)
+
+    async def map(self, node: Node) -> Map:
+        return await self._call(node, "map", None, Map, _USAGE_S)
 
     async def waive(self, node: Node, waiver: Waiver) -> None:
         await self._call(node, "waiver", waiver, type(None), _USAGE_S)

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from hedgerow.storage.s3 import S3Objects
 
 Ports: TypeAlias = list[tuple[str, Role]]
-"""Each is a node's name and one of its roles."""
+"""Each is a node's id and one of its roles."""
 
 _CALLED: set[Role] = {"blobs", "index", "home", "journal"}
 _TRIES = 3
@@ -61,7 +61,8 @@ class Prober:
         return Reached(*await asyncio.gather(self._closed(ports), self._bucket()))
 
     async def _closed(self, ports: Ports) -> list[str]:
-        tried = [(self._cluster.node(name), role) for name, role in ports]
+        nodes = self._peers.live.nodes
+        tried = [(nodes[id], role) for id, role in ports if id in nodes]
         failures = await asyncio.gather(*(self._failure(it, partial(self._knock, *it)) for it in tried))
         return [node.address(role) for (node, role), failure in zip(tried, failures, strict=True) if failure]
 

@@ -1,7 +1,7 @@
 """The state of a cluster, gathered from all its nodes at once."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -12,13 +12,16 @@ from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
+from hedgerow.cluster.map.promise import survives
+from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
+from hedgerow.cluster.node.steward import Room
 from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,
 )
-from hedgerow.cluster.settings.config import Cluster, Node, Role
+from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 
@@ -35,12 +38,13 @@ class NodeReport(msgspec.Struct):
     name: str
     zone: str
     up: bool = False
+    membership: State = "active"
     waiting_for: str | None = None
     restarts: dict[str, int] | None = None
     stopped: list[str] = []
     """The roles that it should have, and whose processes are missing, paused or silent."""
     same_file: bool | None = None
-    """Whether its cluster file has the same machines, roles and bucket as that of the node which asks."""
+    """Whether its cluster file names the same bucket and endpoint as that of the node which asks."""
     refs_serving: bool | None = None
     refs_leading: bool | None = None
     refs_revision: int | None = None
@@ -48,7 +52,7 @@ class NodeReport(msgspec.Struct):
     refs_segments: int | None = None
     refs_held_seconds: float | None = None
     refs_away: list[str] | None = None
-    """The zones that its member would not wait for in a cold start."""
+    """The machines that its member would not wait for in a cold start."""
     etcd_serving: bool | None = None
     """No node has that role, but probes of readiness read it."""
     cpu_seconds: float | None = None
@@ -84,10 +88,10 @@ class NodeReport(msgspec.Struct):
 
 
 class Survey:
-    def __init__(self, cluster: Cluster, peers: Peers) -> None:
+    def __init__(self, cluster: Cluster, peers: Peers, supervisors: Supervisors | None = None) -> None:
         self._cluster = cluster
         self._peers = peers
-        self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
+        self._supervisors = supervisors or Supervisors(Secrets(cluster.secrets).client_context())
 
     async def status(
         self,
@@ -98,9 +102,13 @@ class Survey:
 
         `waiting_fronts` says, by node, what a front that takes no writes is waiting for.
         """
-        reports = await asyncio.gather(*map(self._report, self._cluster.nodes))
+        current, nodes = self._peers.live.map, list(self._peers.live.nodes.values())
+        reports = await asyncio.gather(*map(self._report, nodes))
         newest = max(max(report.index_position or 0, report.refs_segments or 0) for report in reports)
-        pairs = list(zip(self._cluster.nodes, reports, strict=True))
+        pairs = list(zip(nodes, reports, strict=True))
+        states = {it.id: it.state for it in current.machines}
+        for node, it in pairs:
+            it.membership = states[node.id]
         await asyncio.gather(
             *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up),
             *(self._judge_reach(node, it, _needed_ports(node, it, pairs)) for node, it in pairs),
@@ -113,11 +121,46 @@ class Survey:
         for it in reports:
             if waiting_fronts and it.name in waiting_fronts:
                 it.waiting_for, it.stopped = waiting_fronts[it.name], sorted({*it.stopped, "front"})
-        spare = spare_failures(self._cluster, reports)
-        return {"nodes": reports, "spare_failures": spare, "survives": self._cluster.survives()}
+        return {
+            "nodes": reports,
+            "spare_failures": spare_failures(current, {node.id: it for node, it in pairs}),
+            "survives": survives(current, bool(self._cluster.s3)),
+        }
+
+    async def progress(self, refs: journal.JournalRefs) -> str:
+        """Of a change of machines, in sentences. It is empty if none is under way."""
+        live, said = self._peers.live, []
+        current = live.map
+        if joining := [live.node(it.id) for it in current.machines if it.state == "joining"]:
+            answers = zip(joining, await asyncio.gather(*map(self.is_well, joining)), strict=True)
+            late = [node for node, is_well in answers if not is_well] or joining
+            said.append(f"Waiting for {', '.join(node.name for node in late)} to start.")
+        if len(current.layouts) > 1:
+            said.append("Moving data.")
+            said.append(f"It is covered against {current.f} now, and {current.layout.f} after the move.")
+        return " ".join(said)
+
+    async def is_up(self, node: Node) -> bool:
+        """A busy one may miss the first call."""
+        return bool(await self._supervisors.own_status(node) or await self._supervisors.own_status(node))
+
+    async def is_well(self, node: Node) -> bool:
+        """Whether it could be given objects. A newcomer must be whole first, or it would pass for a lost disk."""
+        status = await self._supervisors.own_status(node)
+        if not status or status.wrong_release() or status.waiting_for:
+            return False
+        copies, machine = await self._copies(node), self._peers.live.map.machine(node.id)
+        return not node.storage or bool(copies and machine and (copies.whole or machine.state != "joining"))
+
+    async def room(self, node: Node) -> Room | None:
+        report = await self._report(node)
+        return (
+            None if report.disk_free_bytes is None else Room(report.stored_bytes or 0, report.disk_free_bytes)
+        )
 
     async def report(self, node: Node) -> NodeReport:
         """What can be told without the other nodes."""
+        node = self._peers.live.nodes.get(node.id, node)
         await self._judge_reach(node, report := await self._report(node), [])
         return report
 
@@ -132,10 +175,15 @@ class Survey:
         )
         if status and status.wrong_release():
             return NodeReport(node.name, node.zone, waiting_for=status.wrong_release())
+        if status and status.serial != node.serial:
+            return NodeReport(node.name, node.zone)
         report = NodeReport(node.name, node.zone, up=bool(status or usage), index_position=position)
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
-            report.same_file = status.whole_file == self._cluster.whole_digest()
+            report.same_file = (status.endpoint, status.bucket) == (
+                self._cluster.endpoint(),
+                self._cluster.bucket(),
+            )
             report.refs_serving = status.is_voter
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
@@ -206,7 +254,7 @@ def _needed_ports(node: Node, report: NodeReport, pairs: list[tuple[Node, NodeRe
     """Those that the node must reach. A node that has failed or has another cluster file is counted already."""
     ports: Ports = []
     for other, its in pairs:
-        if other.name != node.name and report.same_file and its.same_file and not its.is_failed():
+        if other != node and report.same_file and its.same_file and not its.is_failed():
             is_needed: dict[Role, bool] = {
                 "home": True,
                 "blobs": other.storage,
@@ -214,30 +262,36 @@ def _needed_ports(node: Node, report: NodeReport, pairs: list[tuple[Node, NodeRe
                 "journal": other.refs,
                 "supervisor": node.refs and other.refs,
             }
-            ports += ((other.name, role) for role in is_needed if is_needed[role])
+            ports += ((other.id, role) for role in is_needed if is_needed[role])
     return ports
 
 
-def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
-    """How many more nodes may fail, whichever they are. It is negative once too many have.
+def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
+    """How many more nodes may fail, whichever they are. It is negative once too many have. `reports` are by id.
 
-    A node is whole only by its own cluster file. So while the files differ, no failure is known to be safe.
-    Nor is any while an object is beyond repair, since each damaged copy may hold the last of some pages.
-    One that is only in history has no copy left to lose.
+    No failure is known to be safe while nodes differ on the bucket. Nor is any while an object is beyond repair,
+    since each damaged copy may hold the last of some pages. One that is only in history has no copy left to lose.
     """
-    pairs = list(zip(cluster.nodes, reports, strict=True))
-    without_copies = {
-        node.zone for node, it in pairs if node.storage and (it.is_failed() or it.is_repairing() or it.full)
-    }
-    without_index = {node.zone for node, it in pairs if node.index and (it.is_failed() or it.indexing)}
-    without_refs = {node.zone for node, it in pairs if node.refs and (it.is_failed() or not it.refs_serving)}
-    minority = len(cluster.zones()) // 2
-    cut_off = {node.zone for node, it in pairs if it.cannot_reach}
-    failed = max(map(len, (without_copies, without_index, without_refs)))
-    # The cluster serves on round a broken link. Only the next failure would need it.
-    at_risk = max(len(it | cut_off) for it in (without_copies, without_index, without_refs))
-    spare = minority - max(failed, min(at_risk, minority))
-    return min(spare, 0) if _is_harmed(reports) or any(it.same_file is False for it in reports) else spare
+
+    def left(
+        borne: int, ids: Iterable[str], ails: Callable[[NodeReport], object], by_zone: bool = True
+    ) -> int:
+        found = [(reports[id].zone if by_zone else id, reports[id]) for id in ids]
+        failed = {unit for unit, it in found if it.is_failed() or ails(it)}
+        # The cluster serves on round a broken link. Only the next failure would need it.
+        at_risk = failed | {unit for unit, it in found if it.zone in cut_off}
+        return borne - max(len(failed), min(len(at_risk), borne))
+
+    cut_off = {it.zone for it in reports.values() if it.cannot_reach and it.membership != "joining"}
+    spare = min(
+        *(left(it.f, it.machines, lambda it: it.is_repairing() or it.full) for it in map.layouts),
+        left(map.f, set[str]().union(*map.index), lambda it: it.indexing),
+        left(
+            len(map.voters) - majority(map.voters), map.voters, lambda it: not it.refs_serving, by_zone=False
+        ),
+    )
+    is_in_doubt = _is_harmed(list(reports.values())) or any(it.same_file is False for it in reports.values())
+    return min(spare, 0) if is_in_doubt else spare
 
 
 def _is_harmed(reports: list[NodeReport]) -> bool:

@@ -7,19 +7,21 @@ import os
 import signal
 import sys
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from functools import partial
+from itertools import repeat
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 from aiohttp import web
 
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cluster import journal
-from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.witness_file import witness_environment
-from hedgerow.cluster.node import migration
-from hedgerow.cluster.node.arrival import Arrival
-from hedgerow.cluster.node.changes import Changes
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.record import State
+from hedgerow.cluster.node import admission, migration
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
 from hedgerow.cluster.node.folder import Folder
@@ -27,14 +29,19 @@ from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.loads import front_environments
 from hedgerow.cluster.node.looks import look_environment
+from hedgerow.cluster.node.map_copies import MapCopies, connect, learn_from_others
+from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
 from hedgerow.cluster.settings.passing import cluster_environment
 from hedgerow.cluster.settings.secrets import Secrets
-from hedgerow.errors import Unavailable
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.util.tasks import abandon, retry
 
 _JOURNAL_S = 0.5
+_POLL_S = 0.5
+_WORKERS = "front", "blobs", "index", "home", "keeper"
 
 logger = logging.getLogger(__name__)
 
@@ -48,20 +55,25 @@ def worker_roles(me: Node) -> list[str]:
 def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str]] = worker_roles) -> None:
     """Run until SIGTERM or SIGINT, as the leader of a process group that holds all the node's processes."""
     cluster = load(cluster_file)
-    me = cluster.node(name)
+    me = admission.own_entry(cluster, name)
     migration.require_etcd(cluster, me)
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     log_as_json(name, "supervisor")
     worker = [sys.executable, "-m", "hedgerow.cluster.worker", str(cluster_file.absolute()), name]
 
-    async def run() -> None:
-        secrets = Secrets(cluster.secrets)
+    async def run(me: Node) -> None:
+        secrets, running = Secrets(cluster.secrets), asyncio.current_task()
         secrets.certify([me.host])
-        async with Supervisors(secrets.client_context()) as supervisors:
-            await _Supervisor(cluster, me, supervisors, worker).run(roles(me))
+        assert running
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, running.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            async with Supervisors(secrets.client_context()) as supervisors:
+                while True:
+                    me = await _Supervisor(cluster, me, supervisors, worker).run(roles)
 
-    asyncio.run(run())
+    asyncio.run(run(me))
     logger.info("stopped")
 
 
@@ -71,47 +83,86 @@ class _Supervisor:
         self._me = me
         self._supervisors = supervisors
         self._worker = worker
-        self._peers = Peers(cluster, me)
+        self._peers, _ = connect(cluster, me)
+        self._live = self._peers.live
+        self._copies = MapCopies(cluster, self._live, supervisors)
         self._folder = Folder(cluster, me)
-        self._disk = DiskWatch(cluster, me, Secrets(cluster.secrets).client_context())
-        self._shared = look_environment() | cluster_environment(cluster)
-        self._roles: Sequence[str] = ()
-        self._file, self._has_compared = cluster.digest(), False
-        self._whole_file = cluster.whole_digest()
+        self._disk = DiskWatch(self._live, Secrets(cluster.secrets).client_context())
+        self._shared = look_environment() | cluster_environment(cluster, me) | self._copies.environment
+        self._roles_of: Callable[[Node], Sequence[str]] = worker_roles
         self._restarts: Counter[str] = Counter()
-        self._founding = Founding(cluster, me, self._folder, supervisors) if me.refs else None
+        self._file = cluster.digest()
+        self._was_member = journal.folder_of(me).exists()
+        is_founder = me.refs and not me.serial
+        self._founding = Founding(cluster, me, self._folder, supervisors) if is_founder else None
 
-    async def run(self, roles: Sequence[str]) -> None:
-        self._roles, stopping = roles, asyncio.Event()
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+    async def run(self, roles: Callable[[Node], Sequence[str]]) -> Node:
+        """It returns only if the node proves to be another machine of the map."""
+        self._roles_of, cluster, me = roles, self._cluster, self._me
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
             # Taking the port comes first: it fails if this node is already running, in whatever release.
             stack.push_async_callback((await self._listen()).cleanup)
+            if not self._live.map.version:
+                await learn_from_others(cluster, self._live, self._supervisors)
+            if self._folder.predates_maps() and not self._live.map.version:
+                last_file.require_unchanged(cluster, me)
             self._folder.take()
+            if (found := admission.identify(me, self._live.map)) != me:
+                return found
+            others = [node for node in self._live.nodes.values() if node != me]
+            await admission.compare_buckets(cluster, others, self._supervisors)
             stack.enter_context(self._disk)
-            changes = Changes(self._cluster, self._me, self._peers)
-            arrival = Arrival(self._cluster, self._me, self._supervisors)
-            await arrival.begin(changes.was_holder())
-            self._has_compared = await changes.admit(self._supervisors)
-            logger.info("started in %s. %s", self._me.zone, self._cluster.survives())
-            jobs = [self._log_waits(), self._run_member(), self._join(), arrival.complete()]
-            jobs += (self._keep_running("front", each) for each in front_environments(roles.count("front")))
-            jobs += (self._keep_running(role) for role in roles if role != "front")
-            async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(job) for job in jobs]
-                await stopping.wait()
-                for task in tasks:
-                    task.cancel()
+            logger.info("started")
+            tasks = [asyncio.create_task(job) for job in (self._await_other_identity(), *self._jobs())]
+            try:
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                return done.pop().result()
+            finally:
+                abandon(tasks)
+                await asyncio.wait(tasks)
 
-    async def _keep_running(self, role: str, variables: Mapping[str, str] = {}) -> None:
+    def _jobs(self) -> list[Coroutine[None, None, NoReturn]]:
+        workers = (self._live.run_with(partial(self._count, it), partial(self._run, it)) for it in _WORKERS)
+        member = self._live.run_with(lambda: self._is_member() or None, lambda _: self._run_member())
+        address = self._live.run_with(lambda: self._live.map.origin or None, self._give_address)
+        return [address, self._log_waits(), self._copies.follow(), self._keep_folder(), member, *workers]
+
+    async def _await_other_identity(self) -> Node:
+        while self._state() != "retired":
+            if not self._state() and (found := admission.identify(self._me, self._live.map)) != self._me:
+                return found
+            await asyncio.sleep(_POLL_S)
+        await self._copies.save()  # The folder is then refused, even if no other node answers.
+        return admission.identify(self._me, self._live.map)
+
+    def _state(self) -> State | None:
+        return machine.state if (machine := self._live.map.machine(self._me.id)) else None
+
+    def _roles(self) -> list[str]:
+        return [] if self._state() in (None, "retired") else list(self._roles_of(self._live.me))
+
+    def _count(self, role: str) -> int:
+        return self._roles().count(role)
+
+    def _is_member(self) -> bool:
+        """The map's list of voters lags behind the journal's own, so a member stops only when it is retired."""
+        self._was_member = self._was_member or self._live.map.runs_journal(self._me.id)
+        return self._was_member and self._state() not in (None, "retired")
+
+    async def _run(self, role: str, count: int) -> None:
+        variables = front_environments(count) if role == "front" and count else [{}] * count
+        async with asyncio.TaskGroup() as group:
+            for each in variables:
+                group.create_task(self._keep_running(role, each))
+
+    async def _keep_running(self, role: str, variables: Mapping[str, str]) -> None:
         await keep_running(role, [*self._worker, role], self._restarts, {**self._shared, **variables})
 
     async def _run_member(self) -> None:
         if self._founding:
             await self._founding.run()
-            await self._keep_running("journal", witness_environment())
+        await self._keep_running("journal", witness_environment())
 
     async def _member(self) -> journal.Status | None:
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -119,15 +170,23 @@ class _Supervisor:
                 return await journal.ask_status(self._peers, self._me)
         return None
 
-    async def _join(self) -> None:
-        """A member's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
+    async def _keep_folder(self) -> NoReturn:
+        """A founder's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
         while not self._folder.has_joined():
-            await asyncio.sleep(0.5)
-            statuses = [] if self._me.refs else await self._supervisors.statuses(self._cluster.members())
-            if any(status and status.joined and not status.wrong_release() for status in statuses):
+            if self._live.map.version and self._state() and not (self._founding and self._is_member()):
                 with contextlib.suppress(OSError):
                     self._folder.mark_joined()
-        await asyncio.to_thread(migration.discard_old_etcd, self._me)
+                    break
+            await asyncio.sleep(_POLL_S)
+        await asyncio.to_thread(migration.discard_old_files, self._me)
+        await self._copies.keep_saved()
+
+    async def _give_address(self, _: object) -> None:
+        """For clients, and for nodes whose files lack this one."""
+        me = self._me
+        move = partial(changes.moved, id=me.id, host=me.host, port=me.ports["front"])
+        with contextlib.suppress(InvalidInput):  # It has just been retired.
+            await retry(partial(self._live.change, move), repeat(_POLL_S), Unavailable)
 
     async def _listen(self) -> web.ServerRunner:
         runner = web.ServerRunner(web.Server(self._answer, access_log=None), shutdown_timeout=0.1)
@@ -145,9 +204,12 @@ class _Supervisor:
                 case "GET", "/status":
                     reply = await self._status()
                 case "GET", "/usage":
-                    reply = await asyncio.to_thread(measure, Path(self._me.data), self._roles)
-                case "POST", "/waiver" if self._founding:
-                    self._founding.waive(msgspec.json.decode(await request.read(), type=Waiver))
+                    reply = await asyncio.to_thread(measure, Path(self._me.data), self._roles())
+                case "GET", "/map":
+                    reply = self._live.map
+                case "POST", "/waiver":
+                    if self._founding:
+                        self._founding.waive(msgspec.json.decode(await request.read(), type=Waiver))
                 case _:
                     advice = "do all nodes have the same cluster file, and the same release of hedgerow?"
                     return web.Response(status=404, text=f"{self._me.name} has no {request.path}: {advice}")
@@ -157,26 +219,27 @@ class _Supervisor:
 
     async def _status(self) -> Status:
         status = Status(self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts), PROTOCOL)
-        status.waiting_for, status.file, status.has_compared = (
-            self._waiting_for(),
-            self._file,
-            self._has_compared,
-        )
-        status.whole_file, status.bucket = self._whole_file, self._cluster.bucket()
-        status.storage = [node.name for node in self._cluster.nodes if node.storage]
-        status.disk_seconds = self._disk.longest_seconds
-        if self._founding:
-            status.founding, status.is_voter = self._founding.state(), False
-            if status.founding.is_done and (said := await self._member()):
+        status.waiting_for, status.disk_seconds = self._waiting_for(), self._disk.longest_seconds
+        status.file, status.serial = self._file, self._me.serial
+        status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
+        status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
+        status.founding = self._founding.state() if self._founding else None
+        if self._live.map.runs_journal(self._me.id):
+            status.is_voter = False
+            if (not status.founding or status.founding.is_done) and (said := await self._member()):
                 status.is_voter = said.is_voter and said.leader is not None
                 status.waiting_for = status.waiting_for or said.waiting_for
         return status
 
     def _waiting_for(self) -> str | None:
+        if not self._state():
+            if self._live.map.version:
+                return f"`hedgerow cluster add`, since the cluster has no machine {self._me.id}"
+            return "one of the other nodes in its cluster file, to learn the cluster's map"
         parts = self._disk, self._founding
         return next((part.waiting_for for part in parts if part and part.waiting_for), None)
 
-    async def _log_waits(self) -> None:
+    async def _log_waits(self) -> NoReturn:
         """Say what the node waits for once that has lasted a second, and again every minute."""
         previous, seconds = None, 0
         while True:

@@ -1,4 +1,7 @@
-"""The cluster file, which every node shares: the machines, their zones and their folders."""
+"""The cluster file: the machines that found a cluster, and each node's own settings.
+
+Once the cluster has a map, the file's other nodes are only seeds. Their zones and roles are the map's.
+"""
 
 import hashlib
 import os
@@ -10,6 +13,7 @@ from typing import Annotated, Literal, TypeAlias, get_args
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import force_setattr, replace
 
 from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.errors import InvalidInput
@@ -27,6 +31,7 @@ _THREE_INDEXES_NODES = 9
 _LEAST_COPIES = 3
 _MOST_UNSTATED_ZONES = 5
 """Clusters whose files say nothing of zones have served with no more than this, and must keep them."""
+_DEAD_MINUTES = 30
 DEFAULT_DATA = "/var/lib/hedgerow"
 
 
@@ -43,9 +48,9 @@ class Node(msgspec.Struct, frozen=True):
     storage: bool = True
     """Whether it holds objects."""
     refs: bool = True
-    """Whether it is its zone's member, which keeps the journal."""
+    """Whether it votes in the journal."""
     retire: bool = False
-    """Whether it hands its objects to the other machines of its zone, so that it can be removed."""
+    """Whether it hands all that it has to other machines."""
     index: bool = False
     """Whether it holds a share of its zone's index.
 
@@ -57,7 +62,7 @@ class Node(msgspec.Struct, frozen=True):
 
     def __post_init__(self) -> None:
         if not self.id:
-            msgspec.structs.force_setattr(self, "id", self.name)
+            force_setattr(self, "id", self.name)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Node) and self.id == other.id
@@ -130,6 +135,11 @@ class Cluster(msgspec.Struct, frozen=True):
     """Whether the file says nothing of zones, and gets too few for a new cluster to outlast any minority."""
     zones_are_declared: bool = False
     """Whether its zones say which machines fail together, and were not merely dealt by default."""
+    founded: bool = False
+    """Whether a command has changed its machines. Its nodes then have no zones or roles, and make no first map."""
+    dead_after_minutes: float = _DEAD_MINUTES
+    unlisted: Node | None = None
+    """The settings of a machine that has no entry."""
 
     def node(self, name: str) -> Node:
         for node in self.nodes:
@@ -151,33 +161,15 @@ class Cluster(msgspec.Struct, frozen=True):
 
     def digest(self) -> str:
         """Equal on two nodes if their files name the same machines, in the same roles."""
-        roles = sorted(
-            (n.name, n.zone, n.address("front"), n.storage, n.refs, n.retire, n.index) for n in self.nodes
-        )
+        roles = sorted((n.name, n.zone, n.storage, n.refs, n.retire, n.index) for n in self.nodes)
         return hashlib.sha256(msgspec.json.encode(roles)).hexdigest()[:16]
 
-    def whole_digest(self) -> str:
-        """Equal if they also name the same bucket."""
-        named = self.digest(), self.s3 and self.s3.endpoint, self.bucket()
-        return hashlib.sha256(msgspec.json.encode(named)).hexdigest()[:16]
+    def endpoint(self) -> str | None:
+        return self.s3.endpoint if self.s3 else None
 
     def bucket(self) -> str | None:
         """With the prefix."""
         return f"{self.s3.bucket}/{self.s3.prefix.strip('/')}" if self.s3 else None
-
-    def survives(self) -> str:
-        """The failures that lose nothing and stop nothing, and what that takes."""
-        zones = self.zones()
-        spare = len(zones) // 2
-        if not spare:
-            return "It keeps one copy of the data: it survives restarts, but not the loss of a disk."
-        copies = "" if self.s3 else f" It keeps {copies_in(zones)} copies of the data."
-        if len(zones) == len(self.nodes):
-            return f"It survives the loss of any {spare} of its {len(zones)} storage nodes.{copies}"
-        said = f"It survives the loss of any {spare} of its {len(zones)} zones, with all their nodes.{copies}"
-        if spare + 1 < len(self.nodes) / 2:
-            said += f" A minority is not covered: {spare + 1} of its {len(self.nodes)} nodes can be too many."
-        return said
 
 
 _Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$", max_length=253)]
@@ -197,11 +189,15 @@ class _NodeEntry(msgspec.Struct, forbid_unknown_fields=True):
     refs: bool | None = None
     retire: bool = False
     index: bool = False
+    serial: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{8}$")] | None = None
 
 
 class _File(msgspec.Struct, forbid_unknown_fields=True):
-    nodes: list[_NodeEntry]
+    nodes: Annotated[list[_NodeEntry], msgspec.Meta(min_length=1)]
     zones: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    keep_zones: bool | None = None
+    founded: bool = False
+    dead_after_minutes: Annotated[float, msgspec.Meta(gt=0)] = _DEAD_MINUTES
     data: str = DEFAULT_DATA
     port: _Port = DEFAULT_PORT
     cores: _Cores | None = None
@@ -228,26 +224,10 @@ def parse(text: str, folder: Path) -> Cluster:
         file = msgspec.toml.decode(text, type=_File)
     except msgspec.DecodeError as error:
         raise InvalidInput(str(error)) from None
-    zones = _zones(file)
-    members = _members(file, zones)
-    indexed = _index_holders(file, zones, members)
-    nodes = [
-        Node(
-            name=entry.name or entry.host,
-            host=entry.host,
-            zone=zones[position],
-            data=str(folder / (entry.data or file.data)),
-            ports=ports_from(entry.port or file.port),
-            cores=entry.cores or file.cores or available_cores(),
-            storage=entry.storage,
-            refs=position in members,
-            retire=entry.retire,
-            index=position in indexed,
-        )
-        for position, entry in enumerate(file.nodes)
-    ]
+    nodes = [_seed(file, entry, folder) for entry in file.nodes]
     _check_distinct(nodes)
-    _check_retiring(file, nodes)
+    if not file.founded:
+        nodes = _founders(file, nodes)
     remote = not all(is_loopback(node.host) for node in nodes)
     if remote and file.tls is False:
         raise InvalidInput("tls = false is allowed only when every node is on loopback")
@@ -267,7 +247,38 @@ def parse(text: str, folder: Path) -> Cluster:
         must_state_zones=not (file.zones or any(entry.zone for entry in file.nodes if entry.storage))
         and _most_zones(sum(node.storage for node in nodes)) > _MOST_UNSTATED_ZONES,
         zones_are_declared=_declares_zones(file, [node.zone for node in nodes if node.storage]),
+        founded=file.founded,
+        dead_after_minutes=file.dead_after_minutes,
+        unlisted=_seed(file, _NodeEntry("localhost"), folder),
     )
+
+
+def _seed(file: _File, entry: _NodeEntry, folder: Path) -> Node:
+    name = entry.name or entry.host
+    return Node(
+        name=name,
+        host=entry.host,
+        zone=entry.zone or "",
+        data=str(folder / (entry.data or file.data)),
+        ports=ports_from(entry.port or file.port),
+        cores=entry.cores or file.cores or available_cores(),
+        storage=entry.storage,
+        refs=False,
+        id=f"{name}+{entry.serial}" if entry.serial else name,
+    )
+
+
+def _founders(file: _File, seeds: list[Node]) -> list[Node]:
+    zones = _zones(file)
+    members = _members(file, zones)
+    indexed = _index_holders(file, zones, members)
+    nodes = [
+        replace(seed, zone=zones[at], refs=at in members, retire=file.nodes[at].retire, index=at in indexed)
+        for at, seed in enumerate(seeds)
+    ]
+    if emptied := set(zones) - {node.zone for node in nodes if node.storage and not node.retire}:
+        raise InvalidInput(f"all of {min(emptied)} has retire = true: use `hedgerow cluster retire` instead")
+    return nodes
 
 
 def ports_from(first: int) -> dict[str, int]:
@@ -275,9 +286,31 @@ def ports_from(first: int) -> dict[str, int]:
 
 
 def _declares_zones(file: _File, zones: list[str]) -> bool:
-    """Earlier releases wrote the default zones out, so those declare nothing."""
+    """`cluster init` writes the default zones out, so those declare nothing."""
+    if file.keep_zones is not None:
+        return file.keep_zones
     is_stated = file.zones or any(entry.zone for entry in file.nodes if entry.storage)
     return bool(is_stated) and zones != default_zones(len(zones))
+
+
+def require_name(name: str) -> None:
+    _require(name, _Name, "a name of letters, digits, dots, dashes and underscores")
+
+
+def require_host(cluster: Cluster, host: str) -> None:
+    """Refuse one that could not be a node of this cluster."""
+    _require(host, _Host, "a host name or an address. A port is given in the cluster file")
+    if not is_loopback(host) and any(is_loopback(node.host) for node in cluster.nodes):
+        raise InvalidInput(
+            f"{host} could not reach nodes that are on loopback. Use `cluster up --host` first"
+        )
+
+
+def _require(text: str, kind: object, meaning: str) -> None:
+    try:
+        msgspec.convert(text, kind)
+    except msgspec.ValidationError:
+        raise InvalidInput(f"{text!r:.100} is not {meaning}") from None
 
 
 def _check_endpoints(file: _File) -> None:
@@ -377,22 +410,6 @@ def _index_holders(file: _File, zones: list[str], members: set[int]) -> set[int]
         )
         holders.update(marked[:MAX_INDEX_NODES] or storage[:_INDEX_NODES])
     return holders
-
-
-def _check_retiring(file: _File, nodes: list[Node]) -> None:
-    staying = {node.zone for node in nodes if node.storage and not node.retire}
-    for node in nodes:
-        if node.zone not in staying:
-            raise InvalidInput(
-                f"only {len(staying)} zones would be left, and their number cannot change: "
-                f"add a machine to {node.zone} before its last one retires"
-            )
-    for entry, node in zip(file.nodes, nodes, strict=True):
-        if node.retire and node.refs and not entry.refs and len(staying) == 1:
-            raise InvalidInput(
-                f"{node.name} has the only journal, which would not retire with it: move the member first, "
-                "or set refs = true if it is to stay as the member"
-            )
 
 
 def _check_distinct(nodes: list[Node]) -> None:

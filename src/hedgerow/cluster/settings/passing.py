@@ -5,19 +5,20 @@ from pathlib import Path
 
 import msgspec
 
-from hedgerow.cluster.settings.config import Cluster, load
+from hedgerow.cluster.settings.config import Cluster, Node, load
 from hedgerow.util.memory_files import memory_file
 
 _VARIABLE = "HEDGEROW_CLUSTER"
 
 
-def cluster_environment(cluster: Cluster) -> dict[str, str]:
+def cluster_environment(cluster: Cluster, me: Node) -> dict[str, str]:
     path = Path(f"/proc/{os.getpid()}/fd/{memory_file('hedgerow-cluster', 0)}")
-    path.write_bytes(msgspec.json.encode(cluster))
+    path.write_bytes(msgspec.json.encode((cluster, me)))
     return {_VARIABLE: str(path)}
 
 
-def passed_cluster(cluster_file: str) -> Cluster:
-    """A process with no supervisor reads the file."""
-    path = os.environ.get(_VARIABLE)
-    return msgspec.json.decode(Path(path).read_bytes(), type=Cluster) if path else load(cluster_file)
+def passed_cluster(cluster_file: str, name: str) -> tuple[Cluster, Node]:
+    """And the node itself. A process with no supervisor reads the file."""
+    if path := os.environ.get(_VARIABLE):
+        return msgspec.json.decode(Path(path).read_bytes(), type=tuple[Cluster, Node])
+    return (cluster := load(cluster_file)), cluster.node(name)

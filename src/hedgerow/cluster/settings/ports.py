@@ -1,6 +1,7 @@
 """Picks ports for nodes on this machine, which must still be free when a stopped node starts again."""
 
 import fcntl
+import ipaddress
 import os
 import random
 import socket
@@ -46,6 +47,18 @@ def locked(folder: Path) -> Iterator[None]:
     finally:
         fcntl.flock(descriptor, fcntl.LOCK_UN)  # a forked child may share the descriptor
         os.close(descriptor)
+
+
+def require_own_host(host: str) -> None:
+    """The nodes call each other at it, and clients check it against the certificate."""
+    try:
+        family, *_, address = socket.getaddrinfo(host, 0)[0]
+        with socket.socket(family) as probe:
+            probe.bind(address)
+    except (OSError, UnicodeError) as error:
+        raise InvalidInput(f"{host!r:.100} is not a name or an address of this machine: {error}") from None
+    if ipaddress.ip_address(address[0]).is_unspecified:
+        raise InvalidInput(f"give the name or the address at which clients reach this machine, not {host}")
 
 
 def _is_free(port: int) -> bool:

@@ -19,18 +19,18 @@ Settings = Mapping[str, str | int | None]
 
 
 def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: int | None = None) -> Cluster:
-    """Zones are written out, so that adding or removing a node later moves no other."""
+    """With `zones`, machines that are added later go into the same ones."""
     path = folder / CLUSTER_FILE
     if path.exists():
         raise InvalidInput(f"{path} already exists")
     if zones and len(nodes) < zones:
         raise InvalidInput(f"{zones} zones need at least {zones} machines")
-    tables = [_table(settings)]
+    tables = [table({**settings, "keep_zones": True if zones else None})]
     dealt = config.default_zones(len(nodes), zones)
     for position, (node, zone) in enumerate(zip(nodes, dealt, strict=True)):
         is_set_apart = dealt.index(zone) == position and dealt.count(zone) >= _LARGE_ZONE
         role = {"storage": False, "refs": True} if is_set_apart else {}
-        tables.append("[[nodes]]\n" + _table({**node, "zone": zone, **role}))
+        tables.append("[[nodes]]\n" + table({**node, "zone": zone, **role}))
     text = "\n".join(filter(None, tables))
     cluster = config.parse(text, folder.absolute())
     make_folder(folder)
@@ -48,21 +48,24 @@ def move(folder: Path, host: str) -> Cluster:
     path = folder / CLUSTER_FILE
     if len({node.host for node in config.load(path).nodes}) > 1:
         raise InvalidInput(f"the nodes have different hosts: change them in {path}")
-    text = re.sub(r"(?m)^ *host *=.*\n?", lambda _: _table({"host": host}), path.read_text())
-    text = _table({"tls": True}) + re.sub(r"(?m)^ *tls *=.*\n?", "", text)
+    text = re.sub(r"(?m)^ *host *=.*\n?", lambda _: table({"host": host}), path.read_text())
+    text = table({"tls": True}) + re.sub(r"(?m)^ *tls *=.*\n?", "", text)
     cluster = config.parse(text, folder)
     secrets.Secrets(cluster.secrets).certify([host])
     secrets.write_private(path, text.encode())
     return cluster
 
 
+def serving(nodes: Sequence[config.Node]) -> Sequence[config.Node]:
+    """Those that clients should call: not the ones set apart for the journal, unless there are no others."""
+    return [node for node in nodes if node.storage or node.index or not node.refs] or nodes
+
+
 def client_url(nodes: Sequence[config.Node]) -> str:
-    """It leaves out the machines that are set apart for the journal, unless there are no others."""
-    serving = [node for node in nodes if node.storage or node.index or not node.refs] or nodes
-    return "hedgerow://" + ",".join(node.address("front") for node in serving)
+    return "hedgerow://" + ",".join(node.address("front") for node in serving(nodes))
 
 
-def _table(settings: Settings) -> str:
+def table(settings: Settings) -> str:
     return "".join(
         f"{name} = {json.dumps(value, ensure_ascii=False)}\n"
         for name, value in settings.items()

@@ -8,6 +8,7 @@ import resource
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
 import uvloop
@@ -26,12 +27,15 @@ from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entr
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
-from hedgerow.cluster.node.changes import Changes
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.map.stored import StoredMap
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.identity import IdentityWatch, check_bucket, stamp_forever, when_available
 from hedgerow.cluster.node.json_logs import log_as_json
+from hedgerow.cluster.node.map_copies import connect, follow_supervisor
 from hedgerow.cluster.node.reach import Prober
 from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.node.steward import Steward
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -65,7 +69,7 @@ logger = logging.getLogger(__name__)
 async def run_front(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    front = Front(cluster, me, peers, refs.reach, watcher.kept, lambda: refs.leader)
+    front = Front(cluster, me, peers, refs.reach, watcher.kept, refs)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
     await when_available(watcher.check_disk, front.refuse)
@@ -101,7 +105,7 @@ async def run_index(
 async def run_home(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    runs, metrics = RunHome(me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
+    runs, metrics = RunHome(me, peers, refs), NodeMetrics(me, survey := Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     objects = open_objects(cluster, me, peers)
 
@@ -116,7 +120,9 @@ async def run_home(
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
-    await runs.sweep()
+    dead_seconds = 60 * cluster.dead_after_minutes
+    steward = Steward(peers.live, lambda: refs.leader == me, survey.is_well, survey.room, dead_seconds)
+    await asyncio.gather(runs.sweep(), steward.run())
 
 
 async def run_journal(
@@ -133,34 +139,44 @@ async def run_journal(
 async def run_keeper(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    # Each follows the whole log and moves much data. Machines that are there for the index's memory have idle cores.
-    fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
-    bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
+    live, engine = peers.live, cast(Engine | None, None)
 
-    engine: Engine | None = None
+    @live.derived
+    def bundlers(_: Map) -> list[Node]:
+        """Each follows the whole log and moves much data. Machines that are there for the index have idle cores."""
+        fit = [node for node in Peers.ranked("\tbundlers", live.active()) if node.storage or node.index]
+        return sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
+
+    @live.derived
+    def rank(_: Map) -> int | None:
+        nodes = candidates(live.active(), "\tcollector")
+        return nodes.index(me) if me in nodes else None
 
     async def collect() -> None:
         nonlocal engine
-        engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
-        if engine.role:  # The process starts again when the restore ends.
-            return
-        bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
-        await asyncio.gather(maintain(engine, candidates(cluster.nodes, "\tcollector").index(me)), *bundling)
+        opened = engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
+        if not opened.role:  # The process starts again when the restore ends.
+            await asyncio.gather(
+                live.run_with(rank, partial(maintain, opened)),
+                live.run_with(
+                    lambda: me in bundlers() or None, lambda _: Bundler(opened, me.name, slack).run()
+                ),
+            )
 
     async def maintain(engine: Engine, rank: int) -> None:
         # Before an epoch passes, which would hide that the refs have gone back in time.
         await when_available(partial(stamp, engine.refs, engine.objects, engine.store))
-        await asyncio.gather(Collector(engine).run(rank), stamp_forever(cluster, engine, rank))
+        await asyncio.gather(Collector(engine).run(rank), stamp_forever(len(live.nodes), engine, rank))
 
     def slack(producer: str) -> int:
         """A producer's first node bundles its values, and the second steps in if they pile up."""
-        return {0: 1, 1: 8}.get(Peers.ranked(producer, bundlers).index(me), 0)
+        return dict(zip(Peers.ranked(producer, bundlers()), (1, 8), strict=False)).get(me, 0)
 
     await when_available(watcher.check_disk)
-    if not me.index:
+    if not live.me.index:
         await asyncio.to_thread(histories.remove_all, Path(me.data, "index"))
     keeping = keep(cluster, me, peers, lambda name: needs_no_copy(refs, engine, name))
-    await asyncio.gather(keeping, collect(), Changes(cluster, me, peers).follow())
+    await asyncio.gather(keeping, collect())
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
@@ -204,18 +220,23 @@ _ROLES = {
 
 
 async def _main(cluster_file: str, name: str, role: str) -> None:
-    cluster = passed_cluster(cluster_file)
-    me = cluster.node(name)
+    cluster, me = passed_cluster(cluster_file, name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     gc.set_threshold(20_000)
-    peers = Peers(cluster, me)
-    refs = JournalRefs(cluster, peers, me)
-    watcher = IdentityWatch(me, refs, partial(check_bucket, cluster, peers))
+    peers, refs = connect(cluster, me)
+
+    async def read_map() -> None:
+        if role != "journal":
+            await StoredMap(refs).establish(peers.live.map)
+            await peers.live.fresh()
+
+    watcher = IdentityWatch(me, refs, partial(check_bucket, cluster, peers), read_map)
     # The journal's process remembers nothing but the refs themselves.
     watching = [] if role == "journal" else [_end_with_history(watcher)]
-    await asyncio.gather(_ROLES[role](cluster, me, peers, refs, watcher), *watching)
+    running = _ROLES[role](cluster, peers.live.me, peers, refs, watcher)
+    await asyncio.gather(running, follow_supervisor(peers.live), *watching)
 
 
 async def _end_with_history(watcher: IdentityWatch) -> None:

@@ -4,17 +4,18 @@
 - `choice`: each member then reads the copy that has every acknowledged write, and checks it against the others.
 - `existing`: the same for a cluster with `[etcd]`.
 - `etcd_version`, `etcd_process` and `etcd_client` find, run and call it.
+- `last_file` checks the cluster file of any release before 0.7.0.
 
 The old folders are not changed, and go only once the journal serves. So after a crash it all starts again.
 """
 
 import asyncio
 import shutil
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.migration import choice, existing
+from hedgerow.cluster.node.migration import choice, existing, last_file
 from hedgerow.cluster.node.migration.dump import Dump
 from hedgerow.cluster.node.migration.etcd_version import find_etcd
 from hedgerow.cluster.node.migration.old_copy import COPY_FOLDER, OLD_FOLDER, OpenCopy
@@ -63,7 +64,10 @@ def require_etcd(cluster: Cluster, me: Node) -> None:
         find_etcd()
 
 
-def discard_old_etcd(me: Node) -> None:
-    """And `arbiter`, the folder of the etcd that named leaders up to 0.6.0."""
+def discard_old_files(me: Node) -> None:
+    """`arbiter` is the folder of the etcd that named leaders up to 0.6.0."""
+    for name in last_file.NOTES:
+        with suppress(OSError):
+            Path(me.data, name).unlink()
     for name in (COPY_FOLDER, OLD_FOLDER, "arbiter"):
         shutil.rmtree(Path(me.data, name), ignore_errors=True)

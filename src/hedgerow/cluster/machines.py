@@ -1,0 +1,247 @@
+"""`hedgerow cluster add`, `retire` and `replace`. Each records a change in the map, which the cluster carries out."""
+
+import asyncio
+import itertools
+import os
+import re
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
+from functools import partial
+from pathlib import Path
+from time import monotonic
+
+import msgspec
+from msgspec.structs import replace
+
+from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.local import Local
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.promise import survives
+from hedgerow.cluster.map.record import Machine, Map
+from hedgerow.cluster.node.operator import connected
+from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.settings import config, ports
+from hedgerow.cluster.settings.secrets import Secrets, write_private
+from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.util.tasks import retry
+
+_POLL_SECONDS = 0.5
+_PROGRESS_SECONDS = 3
+_PAUSES = [1.0] * 10
+_UNFINISHED = "unfinished.json"
+
+
+@asynccontextmanager
+async def operating(folder: Path, say: Callable[[str], None], waits: bool) -> AsyncIterator["Machines"]:
+    local = Local(folder.resolve())
+    async with connected(local.cluster) as (peers, refs, supervisors):
+        await retry(peers.live.fresh, _PAUSES[:2], Unavailable)
+        yield Machines(local, peers.live, refs, Survey(local.cluster, peers, supervisors), say, waits)
+
+
+class Machines:
+    def __init__(
+        self,
+        local: Local,
+        live: LiveMap,
+        refs: JournalRefs,
+        survey: Survey,
+        say: Callable[[str], None],
+        waits: bool,
+    ) -> None:
+        self._local = local
+        self._live = live
+        self._refs = refs
+        self._survey = survey
+        self._say = say
+        self._waits = waits
+
+    async def add(self, hosts: Sequence[str], count: int = 0, zone: str | None = None) -> None:
+        """The `hosts`, or else `count` nodes on this machine."""
+        draw = partial(self._draw_local, count, zone) if count else partial(self._draw, hosts, zone)
+        with self._unfinished(f"add {count} {zone} {sorted(hosts)}", draw) as new:
+
+            def invite(map: Map) -> Map:
+                lacking = [it for it in new if not map.machine(it.id)]
+                return changes.invited(map, lacking) if lacking else map
+
+            await self._record(invite, new)
+            await self._finish(new)
+
+    async def retire(self, names: Sequence[str], may_lower_f: bool) -> None:
+        map = self._live.map
+        if unknown := set(names) - {it.name for it in map.machines}:
+            raise self._unknown(min(unknown))
+        ids = {it.id for it in map.machines if it.name in names and it.stays}
+
+        def retire(map: Map, may_lower_f: bool = may_lower_f) -> Map:
+            staying = [it.id for it in map.machines if it.id in ids and it.stays]
+            return changes.reshaped(map, retire=staying, may_lower_f=may_lower_f) if staying else map
+
+        await self._require_safe(retire(map, may_lower_f=True))
+        await self._record(retire)
+        await self._finish()
+
+    async def replace(self, name: str, host: str | None) -> None:
+        if (old := self._live.map.named(name)) is None:
+            raise self._unknown(name)
+        with self._unfinished(f"replace {name} {host}", lambda: [self._successor(old, host)]) as [new]:
+
+            def put(map: Map) -> Map:
+                return map if map.machine(new.id) else changes.replaced(map, old.id, new)
+
+            if not self._live.map.machine(new.id):
+                if await self._survey.is_up(self._live.node(old.id)):
+                    raise InvalidInput(
+                        f"{name} is running. Stop it first, or add a machine and retire this one"
+                    )
+                await self._require_safe(put(self._live.map))
+            await self._record(put, [new])
+            await self._finish([new])
+
+    def _draw(self, hosts: Sequence[str], zone: str | None) -> list[Machine]:
+        """A host that the cluster has already is not added again."""
+        assert self._local.cluster.unlisted
+        port, known = self._local.cluster.unlisted.ports["front"], list[Machine]()
+        if zone is None and not all(re.fullmatch(r"zone\d+", it) for it in self._live.map.zones().values()):
+            raise InvalidInput(
+                "the cluster has zones of your own naming: give the new machines one with --zone"
+            )
+        for host in hosts:
+            config.require_host(self._local.cluster, host)
+            if (it := self._live.map.named(host)) and it.stays:
+                known.append(it)
+        new = [
+            _new(host, host, port) for host in dict.fromkeys(hosts) if all(it.name != host for it in known)
+        ]
+        return known + self._zoned(new, zone)
+
+    def _draw_local(self, count: int, zone: str | None) -> list[Machine]:
+        if not self._local.runs_here():
+            raise InvalidInput(
+                "--nodes is for a cluster that `cluster up` started. Name the new hosts instead"
+            )
+        used, host = {it.name for it in self._live.map.machines}, self._local.host()
+        names = (name for number in itertools.count(1) if (name := f"node{number}") not in used)
+        return self._zoned(
+            [_new(next(names), host, port) for port in ports.reserve(self._local.folder, count)], zone
+        )
+
+    def _zoned(self, new: list[Machine], zone: str | None) -> list[Machine]:
+        """By default, each goes to the smallest zone."""
+        map = self._live.map
+        if zone is not None:
+            config.require_name(zone)
+        if not map.zones_are_declared:
+            if zone:
+                raise InvalidInput("each machine of this cluster is a zone of its own, so leave out --zone")
+            return new
+        sizes = Counter(it.zone for it in map.machines if it.storage and it.stays)
+        for position, machine in enumerate(new):
+            new[position] = replace(machine, zone=zone or min(sizes, key=sizes.__getitem__))
+            sizes[new[position].zone] += 1
+        return new
+
+    def _successor(self, old: Machine, host: str | None) -> Machine:
+        """`old` itself, if it is a successor whose move has not ended."""
+        node = self._live.node(old.id)
+        config.require_host(self._local.cluster, host := host or node.host)
+        has_forerunner = any(
+            it.name != old.name == it.id.partition("+")[0] for it in self._live.nodes.values()
+        )
+        return old if has_forerunner and host == node.host else _new(old.name, host, node.ports["front"])
+
+    @contextmanager
+    def _unfinished(self, command: str, draw: Callable[[], list[Machine]]) -> Iterator[list[Machine]]:
+        """A command's new machines. They are noted until it returns, so that a second run adds no others."""
+        path = self._local.folder / _UNFINISHED
+
+        def note(machines: Callable[[], list[Machine]] | None) -> list[Machine]:
+            with ports.locked(path.parent):
+                text = path.read_bytes() if path.exists() else b"{}"
+                noted = msgspec.json.decode(text, type=dict[str, list[Machine]])
+                found = noted.pop(command, [])
+                if machines:
+                    left = {it.id for it in self._live.map.machines if not it.stays}
+                    found = noted[command] = [it for it in found if it.id not in left] or machines()
+                write_private(path, msgspec.json.encode(noted)) if noted else path.unlink(missing_ok=True)
+                return found
+
+        try:
+            yield note(draw)
+        except InvalidInput:
+            note(None)
+            raise
+        note(None)
+
+    async def _require_safe(self, after: Map) -> None:
+        """Refuse to give up silent machines that may hold the only copies, or that the quorum needs."""
+        before = self._live.map
+        if after.layout.since == before.layout.since:
+            return
+        nodes = list(self._live.nodes.values())
+        answers = await asyncio.gather(*(self._survey.is_up(node) for node in nodes))
+        require_safe(
+            before, after, {node.id for node, is_up in zip(nodes, answers, strict=True) if not is_up}
+        )
+
+    async def _record(self, change: Callable[[Map], Map], new: Sequence[Machine] = ()) -> None:
+        Secrets(self._local.cluster.secrets).certify(it.host for it in new)
+        map = await retry(partial(self._live.change, change), _PAUSES, Unavailable)
+        await asyncio.to_thread(self._local.follow, map)
+        nodes = [node for node in self._local.cluster.nodes if any(it.id == node.id for it in new)]
+        here = [node for node in nodes if node in self._local.own_nodes()] if self._local.runs_here() else []
+        for node in nodes:
+            if node not in here and not await self._survey.is_up(node):
+                self._say(
+                    f"Copy {self._local.folder} to {node.host}, keeping its permissions, and run there:"
+                )
+                self._say(f"  hedgerow node {self._local.file} {node.name}")
+        await asyncio.to_thread(self._local.start_new, here)
+
+    async def _finish(self, new: Sequence[Machine] = ()) -> None:
+        if not self._waits:
+            return self._say("The change is recorded. `hedgerow status` shows its progress.")
+        said, due, ids = "", 0.0, {it.id for it in new}
+        while len(self._live.map.layouts) > 1 or any(
+            it.state == "joining" and it.id in ids for it in self._live.map.machines
+        ):
+            self._local.require_running()
+            try:
+                await self._live.fresh()
+                progress = await self._survey.progress(self._refs) if monotonic() >= due else said
+            except Unavailable as error:
+                progress = f"Waiting for the cluster: {error}."
+            if monotonic() >= due:
+                due = monotonic() + _PROGRESS_SECONDS
+            if progress and progress != said:
+                self._say(said := progress)
+            await asyncio.sleep(_POLL_SECONDS)
+        await asyncio.to_thread(self._local.follow, self._live.map)
+        await asyncio.to_thread(self._local.await_started)
+        self._say(f"Done. {survives(self._live.map, bool(self._local.cluster.s3))}")
+
+    def _unknown(self, name: str) -> NotFound:
+        names = ", ".join(it.name for it in self._live.nodes.values())
+        return NotFound(f"no node is named {name!r}; there are {names}")
+
+
+def require_safe(before: Map, after: Map, silent: Collection[str]) -> None:
+    """Refuse a change that could not be carried out without the `silent` machines."""
+    zones, names = after.zones(), ", ".join(it.name for it in before.machines if it.id in silent)
+    if any(len({zones[id] for id in it.machines if id in silent}) > it.f for it in before.layouts):
+        raise InvalidInput(
+            f"{names} may have the only copies of some data. Start them first, with empty folders if theirs are lost"
+        )
+    voters = after.wanted_voters()
+    takers = {zones[id] for id in after.layout.machines if id not in silent}
+    if 2 * sum(id not in silent for id in voters) <= len(voters) or len(takers) <= after.layout.f:
+        raise InvalidInput(
+            f"too few running machines would be left for a quorum. Start or retire {names} first"
+        )
+
+
+def _new(name: str, host: str, port: int) -> Machine:
+    return Machine(f"{name}+{os.urandom(4).hex()}", name, host, port, "")

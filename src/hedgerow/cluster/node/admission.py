@@ -1,0 +1,70 @@
+"""Which machine of the map a node is, and whether it may run as that one."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.node.folder import marked_id
+from hedgerow.cluster.node.map_copies import saved_map
+from hedgerow.cluster.node.protocol import Supervisors
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.ports import require_own_host
+from hedgerow.errors import InvalidInput
+
+_ATTEMPTS = 3
+
+
+def own_entry(cluster: Cluster, name: str) -> Node:
+    """The file may have been copied before this machine was added, or put in another's place."""
+    me = _unlisted(cluster, name) or cluster.node(name)
+    marked, saved = marked_id(me), saved_map(me)
+    if marked and marked.startswith(f"{name}+") and (not me.serial or (saved and saved.machine(me.id))):
+        return replace(me, id=marked)
+    return me
+
+
+def _unlisted(cluster: Cluster, name: str) -> Node | None:
+    with suppress(InvalidInput):
+        if cluster.unlisted and all(name not in (it.name, it.host) for it in cluster.nodes):
+            require_own_host(name)
+            return replace(cluster.unlisted, name=name, host=name, id=name)
+    return None
+
+
+def identify(me: Node, map: Map) -> Node:
+    """A node with an empty folder is whichever machine has its name and address. Raises if it must not run."""
+    saved = saved_map(me)
+    named = map.named(me.name)
+    if named and named.id != me.id and not marked_id(me) and (map.machine(me.id) or not me.serial):
+        if (named.host, named.port) != (me.host, me.ports["front"]):
+            raise InvalidInput(f"{me.name} is another machine now, at {named.host}, port {named.port}")
+        me = replace(me, id=named.id)
+    if (machine := map.machine(me.id)) and machine.state == "retired":
+        raise InvalidInput(f"{me.name} has been retired. To add it again, empty {me.data} first")
+    if me.serial and not marked_id(me) and not (saved and saved.machine(me.id)) and _has_data(me):
+        raise InvalidInput(
+            f"{me.name} is a new machine, and joins only with an empty folder, unlike {me.data}"
+        )
+    return me
+
+
+def _has_data(me: Node) -> bool:
+    return any(path.is_file() for part in ("objects", "journal") for path in Path(me.data, part).rglob("*"))
+
+
+async def compare_buckets(cluster: Cluster, others: Sequence[Node], supervisors: Supervisors) -> None:
+    """A copy of the bucket has its marks, and would pass for it. A busy node may miss the first call."""
+    if not (ours := cluster.bucket()):
+        return
+    for _ in range(_ATTEMPTS):
+        statuses = await supervisors.statuses(others)
+        for status in filter(None, statuses):
+            if status.bucket not in (None, ours):
+                raise InvalidInput(
+                    f"{status.name} keeps the objects in {status.bucket}, but this file says {ours}. "
+                    "To move them, stop every node first"
+                )
+        others = [node for node, status in zip(others, statuses, strict=True) if not status]

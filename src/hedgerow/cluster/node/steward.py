@@ -1,0 +1,131 @@
+"""Makes the changes of the map that need no operator. Each voter's `home` watches, and the leader's acts."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Machine, Map
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import InvalidInput, Unavailable
+
+_POLL_SECONDS = 0.5
+_ROUNDS = 60
+"""In the time after which a machine is given up."""
+_LEAST_ZONES = 3
+_KEPT_FREE = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class Room(NamedTuple):
+    stored_bytes: int
+    free_bytes: int
+
+
+class Steward:
+    def __init__(
+        self,
+        live: LiveMap,
+        is_leading: Callable[[], bool],
+        is_well: Callable[[Node], Awaitable[bool]],
+        room: Callable[[Node], Awaitable[Room | None]],
+        dead_seconds: float,
+    ) -> None:
+        self._live = live
+        self._is_leading = is_leading
+        self._is_well = is_well
+        self._room = room
+        self._dead_seconds = dead_seconds
+        self._since: dict[str, tuple[bool, float]] = {}
+        """By id: whether it is well, and since when."""
+        self._said: set[str] = set()
+
+    async def run(self) -> NoReturn:
+        while True:
+            map = self._live.map
+            if self._live.me.refs:
+                with suppress(Unavailable):
+                    await self.step()
+            is_awaited = any(it.state == "joining" for it in map.machines)
+            seconds = max(_POLL_SECONDS, 0 if is_awaited else self._dead_seconds / _ROUNDS)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(seconds):
+                    while (await self._live.newer(map.version)).machines == map.machines:
+                        map = self._live.map
+
+    async def step(self) -> None:
+        nodes, before = list(self._live.nodes.values()), self._since
+        answers = await asyncio.gather(*map(self._is_well, nodes))
+        now = asyncio.get_running_loop().time()
+        self._since = {
+            node.id: before[node.id]
+            if node.id in before and before[node.id][0] == is_well
+            else (is_well, now)
+            for node, is_well in zip(nodes, answers, strict=True)
+        }
+        try:
+            old = await self._live.fresh()
+        except Unavailable:
+            self._since = {}  # This node may be the one that is cut off.
+            raise
+        if (
+            self._is_leading()
+            and (change := await self._next(old, now))
+            and await self._live.commit(change[0])
+        ):
+            logger.warning("%s", change[1])
+            self._said.clear()
+
+    async def _next(self, map: Map, now: float) -> tuple[Map, str] | None:
+        well = {id for id, (is_well, since) in self._since.items() if is_well and since < now}
+        gone = {
+            id for id, (is_well, at) in self._since.items() if not is_well and now - at >= self._dead_seconds
+        }
+        joining = [it for it in map.machines if it.state == "joining"]
+        if joining and all(it.id in well for it in joining):
+            with suppress(InvalidInput):  # Too many others have died since they were recorded.
+                return changes.admitted(map), f"{', '.join(it.name for it in joining)} joined the cluster"
+        for it in map.machines:
+            if it.state == "dead" and it.id in well:
+                return changes.marked(
+                    map, it.id, is_dead=False
+                ), f"{it.name} is back, and takes its share again"
+            if it.state == "active" and it.id in gone:
+                nodes = [node for node in self._live.active() if node.id in well]
+                found = zip(nodes, await asyncio.gather(*(self._room(node) for node in nodes)), strict=True)
+                if not (reason := obstacle(map, it, {node.id: room for node, room in found if room})):
+                    return changes.marked(
+                        map, it.id, is_dead=True
+                    ), f"{it.name} is dead: others take its share"
+                if it.id not in self._said:
+                    self._said.add(it.id)
+                    logger.warning("%s is dead, and must be replaced: %s", it.name, reason)
+        return None
+
+
+def obstacle(map: Map, dead: Machine, rooms: Mapping[str, Room]) -> str | None:
+    """Why the others cannot take a machine's share. `rooms` are by id, of those that are well."""
+    if not dead.storage:
+        return None
+    zones, layout = map.zones(), map.layout
+    others = [id for id in layout.machines if id in rooms]
+    count = len({zones[id] for id in others})
+    if heirs := [id for id in others if zones[id] == dead.zone]:
+        growth = 1 / len(heirs)
+    elif count >= _LEAST_ZONES:
+        heirs, k = others, max(min(layout.k, count - layout.f), 1)
+        had = min(layout.k, layout.width - layout.f)
+        growth = (k + layout.f) / k / count / ((had + layout.f) / had / layout.width) - 1
+    else:
+        return "every other zone has a whole copy already"
+    if count <= layout.f or len({zones[id] for id in layout.machines if id not in rooms}) > layout.f:
+        return "the others may not have all that it held"
+    for id in heirs:
+        stored, free = rooms[id]
+        if free - stored * growth < (stored + free) * _KEPT_FREE:
+            return f"{id.partition('+')[0]} has no room for its part of it"
+    return None
