@@ -12,6 +12,7 @@ import pytest
 import hedgerow
 from audit.cells import Moment
 from audit.model import Change, Model
+from hedgerow.engine.landing import batch
 
 
 class Both:
@@ -49,7 +50,9 @@ class Both:
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_KNOTS", 6))))
-def test_the_store_refuses_the_sources_that_the_model_does(tmp_path, seed):
+def test_the_store_refuses_the_sources_that_the_model_does(tmp_path, seed, monkeypatch):
+    if seed % 2:  # Its notes then lie in trees, as an old store's do.
+        monkeypatch.setattr(batch, "PRIVATE_TAIL", 0)
     both, rng = Both(hedgerow.connect(tmp_path)), random.Random(seed)
     start = both.do(both.root, "import")
     job = both.do(start, "import")

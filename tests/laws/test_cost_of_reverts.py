@@ -4,6 +4,8 @@ import pytest
 
 import hedgerow
 from hedgerow.engine.cells import lookup
+from hedgerow.engine.graph.commits import Commits
+from hedgerow.format import note_tree
 
 MANY = 2000
 
@@ -84,3 +86,24 @@ def test_a_source_with_a_little_of_the_reverted_work_pays_for_that(store, asked)
     asked.clear()
     assert store.merge("team", into="main").suppressed == 3
     assert sum(asked) < MANY / 10
+
+
+def test_a_job_reads_few_of_the_notes_that_earlier_ones_left(store, monkeypatch):
+    def job(name, source):
+        (branch := store.create_branch(name, source)).import_rows({"id": [name]})
+        score(branch, [name], 1)
+        branch.detach("p", ids=[name])
+        return store.merge(name, into="main")
+
+    monkeypatch.setattr(note_tree, "LEAF_NOTES", 1)
+    for name in ids("bad", 60):
+        store.revert(job(name, None).id, on="main")
+    read, note_node = set(), Commits.note_node
+    monkeypatch.setattr(Commits, "note_node", lambda self, at: read.add(at) or note_node(self, at))
+    for source in "main", None:
+        read.clear()
+        assert job(f"from-{source}", source).added == 1
+        assert 0 < len(read) < 15
+    for name in ids("bad", 60):
+        with pytest.raises(hedgerow.Conflict, match="revert"):
+            store.merge(name, into="main")

@@ -107,6 +107,9 @@ class Engine:
     lookups: Lookups = field(default_factory=Lookups)
     reverts: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
+    reverted_merges: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
+    witnesses: Cache[int] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
+    """What `notes.reverted` has found out about each reverted merge: its id, and a segment that its source saw."""
     landmarks: Cache[str] = field(default_factory=lambda: Cache(_LANDMARKS_REMEMBERED))
     """What `lineage` has found behind the oldest line that a commit names."""
     declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from hedgerow.format.notes import Notes
+
 MASK_BYTES_AN_ENTRY = 16
 
 
@@ -42,11 +44,13 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True):
     """Whether it detaches a value, or changes which row stands for an id that has or had one. Or it must seem to."""
     retyped: dict[str, int] = {}
     """The columns that all their rows lose, and how many those are. They then take their new type."""
-    reverts: dict[str, str] = {}
+    old_notes: dict[str, str] = {}
+    """Those of a plan that format 4 kept. They are decoded with their pack."""
     recounts: bool = False
     """Whether `counts` makes up for the row columns that format 1 did not count."""
     prepared: Prepared | None = None
     """It stands for `states`, `shadows`, `seen` and `masks`, and for the premises about segments."""
+    notes: Notes | None = None
 
     def tail_size(self) -> int:
         """About how many entries it adds to the tail of a manifest."""
@@ -56,6 +60,7 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True):
             + len(self.shadows)
             + len(self.seen)
             + len(self.types)
+            + len(self.notes or ())
             + mask_bytes // MASK_BYTES_AN_ENTRY
         )
 

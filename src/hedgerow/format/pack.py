@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hedgerow.format import VERSION, check_version, states
 from hedgerow.format.change import Plan
 from hedgerow.format.detaches import Detached
+from hedgerow.format.notes import Notes, from_text
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 
 T = TypeVar("T")
@@ -41,7 +42,18 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     in bulk.
     """
     masks: dict[int, bytes] = {}
-    reverts: dict[str, str] = {}
+    old_notes: dict[str, str] = {}
+    notes: Notes | None = None
+
+
+class Subtree(NamedTuple):
+    """Of notes, with what lets a search skip it."""
+
+    node: Pointer
+    depth: int
+    """That of the commit that stored it, which is among the first parents of all that have it."""
+    merged_at: int
+    """The latest of its `Standing` notes', or 0."""
 
 
 class Base(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -50,12 +62,14 @@ class Base(msgspec.Struct, frozen=True, array_like=True, tag=0):
     """The type of each row column, and of each "producer/key". It is empty for one that was freed."""
     counts: dict[str, int] = {}
     """How many rows have each of those."""
-    reverts: dict[str, str] = {}
-    """For each commit whose merge was reverted, the revert's op id. It is empty if that was undone."""
+    old_notes: dict[str, str] = {}
+    """Those of formats 2 to 4. A branch's next base has them in `notes`."""
     shared: Pointer | None = None
     """Another base, with no root, whose maps these override. Many commits share it, however wide the schema."""
     copied: int = 0
     """How many entries of those maps have been stored again since `shared` was made."""
+    notes: dict[str, Subtree] = {}
+    """The tree of each kind."""
 
 
 class Inner(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -74,7 +88,14 @@ class LargeMask(msgspec.Struct, frozen=True, array_like=True, tag=3):
     cuts: bytes
 
 
-Node: TypeAlias = Base | Inner | Leaf | LargeMask
+class NoteNode(msgspec.Struct, frozen=True, array_like=True, tag=4):
+    """It has children or notes."""
+
+    children: dict[int, Subtree] = {}
+    notes: Notes | None = None
+
+
+Node: TypeAlias = Base | Inner | Leaf | LargeMask | NoteNode
 
 
 class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
@@ -188,6 +209,9 @@ def decode(name: str, data: Bytes) -> Pack:
     def whole(pointer: Pointer) -> Pointer:
         return pointer if len(pointer) > NAME_LENGTH else name + pointer
 
+    def whole_trees(trees: dict[T, Subtree]) -> dict[T, Subtree]:
+        return {at: each._replace(node=whole(each.node)) for at, each in trees.items()}
+
     def whole_commit(encoded: msgspec.Raw) -> StoredCommit:
         commit = _COMMIT.decode(encoded)
         manifest = replace(commit.manifest, base=commit.manifest.base and whole(commit.manifest.base))
@@ -199,14 +223,17 @@ def decode(name: str, data: Bytes) -> Pack:
             tuple(map(whole, commit.parents)),
             commit.last_detach and whole(commit.last_detach),
         )
+        if (plan := commit.plan) and (text := plan.change.old_notes):
+            plan.change = replace(plan.change, old_notes={}, notes=from_text(text))
         return replace(commit, parents=parents, manifest=manifest, last_detach=last_detach)
 
     def whole_node(encoded: msgspec.Raw) -> Node:
         node = _NODE.decode(encoded)
         if isinstance(node, Base):
-            return replace(
-                node, root=node.root and whole(node.root), shared=node.shared and whole(node.shared)
-            )
+            root, shared = node.root and whole(node.root), node.shared and whole(node.shared)
+            return replace(node, root=root, shared=shared, notes=whole_trees(node.notes))
+        if isinstance(node, NoteNode):
+            return replace(node, children=whole_trees(node.children))
         if isinstance(node, Inner):
             return Inner({slot: (whole(child), rows) for slot, (child, rows) in node.children.items()})
         if isinstance(node, Leaf):

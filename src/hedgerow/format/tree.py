@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from hedgerow.format import masks
 from hedgerow.format.claims import I64
-from hedgerow.format.pack import Inner, LargeMask, Leaf, Node, Pointer, pointer
+from hedgerow.format.pack import Inner, LargeMask, Leaf, Node, NoteNode, Pointer, pointer
 from hedgerow.format.states import MASKED, ROWS, from_format_1
 
 LEAF_BITS = 12
@@ -47,6 +47,8 @@ class Nodes(Protocol):
     async def find_leaf(self, root: Pointer | None, index: int) -> OpenLeaf: ...
 
     async def mask(self, pointer: Pointer) -> I64: ...
+
+    async def note_node(self, pointer: Pointer) -> NoteNode: ...
 
 
 def decode_leaf(leaf: Leaf) -> OpenLeaf:

@@ -19,12 +19,12 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.preparing import PACK_BYTES, store_nodes
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, clock_after
-from hedgerow.engine.notes import repeats
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import held_positions
 from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, claimed_addresses, grouped
+from hedgerow.format.notes import MERGED
 from hedgerow.format.pack import Node, Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
@@ -51,7 +51,8 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
         chosen = await _choose(source, passing)
     epoch = max(attempt.fence.epoch, epoch_of(parent_id))
     subset, nodes = _Subset(attempt, epoch, source, chosen, forgotten), list[Node]()
-    manifest = await (await subset.build()).flushed(nodes)
+    notes = source.notes.without(MERGED)  # It lacks some of what its parent has merged.
+    manifest = await (await subset.build()).flushed(parent.depth + 1, nodes, notes)
     lost = sum(
         source.count(column) - subset.counts[column] for column in source.types if is_key_column(column)
     )
@@ -179,7 +180,6 @@ class _Subset:
             counts=source.manifest.counts
             | {name: self.counts[name] for name in source.types if name != "id"},
             is_counted=True,
-            reverts=source.manifest.reverts | repeats.cleared(source),
             attaches=source.manifest.attaches + 1,
             removals=source.manifest.removals + 1,
         )

@@ -24,6 +24,7 @@ from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Put, Remo
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.stored_cells import REMOVED_BYTES, split
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
+from hedgerow.format.notes import REVERTS
 from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_hash
 from hedgerow.format.segment import Segment
 from hedgerow.format.states import SEEN
@@ -127,7 +128,7 @@ async def _may_be_write(engine: Engine, entry: Segment, column: str) -> bool:
 
 async def _asked_to_revert(engine: Engine, record: OpRecord, commit: Commit, removals: I64) -> bool:
     """Whether a commit undid a merge, or asked to revert a writer of these segments, by an id or by its branch."""
-    if commit.op_id in (await engine.commits.version(commit.id)).reverts.values():
+    if await (await engine.commits.version(commit.id)).notes.has(REVERTS, commit.op_id):
         return True
 
     async def branch(commit_id: str) -> str:

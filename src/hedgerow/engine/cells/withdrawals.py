@@ -23,13 +23,14 @@ from hedgerow.engine.rules import rulings, stored_cells, timings
 from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Removal
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
+from hedgerow.format import notes
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct
 from hedgerow.format.segment import AGAIN_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.util.tasks import offload
 
 LAST_UNMARKED_FORMAT = 4
-TAKEN_BACK = Switches("/removal reverted\t")
+TAKEN_BACK = Switches(notes.TAKEN_BACK)
 """By their numbers, the segments of `AGAIN_PRODUCER` that a revert has undone."""
 _AGAIN = bytes(NAME_BYTES)
 """The name and the content of the withdrawal that such a segment stands for."""
@@ -111,7 +112,7 @@ async def _is_revert(engine: Engine, commit: object) -> bool:
         return True
     if await is_collected(engine, commit.id):
         return False
-    return commit.op_id in (await engine.commits.version(commit.id)).reverts.values()
+    return await (await engine.commits.version(commit.id)).notes.has(notes.REVERTS, commit.op_id)
 
 
 def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
@@ -127,8 +128,8 @@ def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
 async def _named_again(engine: Engine, version: Version, claims: Claims) -> I64:
     matches = (await lookup.probe_past(engine, version, claims)).spread()
     numbers = distinct(matches.numbers())
-    notes = await old_notes(engine, numbers, await version.states(numbers))
-    standing = list(set(notes) - set(map(int, TAKEN_BACK.on(version))))
+    had = await old_notes(engine, numbers, await version.states(numbers))
+    standing = list(set(had) - set(map(int, await TAKEN_BACK.on(version))))
     return distinct(matches.queries[np.isin(matches.numbers(), standing)])
 
 

@@ -41,6 +41,7 @@ from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.detaches import Detached
+from hedgerow.format.notes import Notes
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import DATE_PRODUCER
 from hedgerow.format.segment import Segment, decode_type, encode_type
@@ -138,7 +139,7 @@ class Draft:
         self.restores_bases = False
         self.spare_bases: list[tuple[str, str, I64, I64]] = []
         """For a producer, a key and some rows, the bases of the equal values that a merge did not keep."""
-        self.reverts: dict[str, str] = {}
+        self.notes = Notes()
         self.written: dict[int, Segment] = {}
         self._stored: dict[int, Types] = {}
         """The types of the values in each segment that it has staged. Nulls can be read as any type."""
@@ -362,7 +363,7 @@ class Draft:
             not edit.segment.claims_ids for edit in self._edits
         )
         change.shadows = list(self._shadows)
-        change.supersedes, change.reverts = bool(self.superseded), self.reverts
+        change.supersedes, change.notes = bool(self.superseded), self.notes or None
         retyped = {
             _producer_of(column) for column, type in change.types.items() if type or column in self.narrowed
         }

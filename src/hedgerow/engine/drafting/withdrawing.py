@@ -58,17 +58,15 @@ async def revert(draft: Draft, claims: Claims, before: Version, after: Version) 
 async def revert_old_notes(draft: Draft, before: Version, after: Version) -> None:
     """Format 4 noted such withdrawals beside their cells, and a revert turns its notes off or on."""
     notes = await _old_notes(draft.engine, after, await after.beyond(before))
-    was_off, is_off = TAKEN_BACK.on(before), TAKEN_BACK.on(after)
+    was_off, is_off = await TAKEN_BACK.on(before), await TAKEN_BACK.on(after)
     for name in sorted({*map(str, notes)} | (was_off ^ is_off)):
-        turned = TAKEN_BACK.turned(draft.target, name, name in was_off or int(name) in notes)
-        draft.reverts |= turned
-        draft.supersede(only_if=turned)
+        is_on = name in was_off or int(name) in notes
+        draft.supersede(only_if=await TAKEN_BACK.turn(draft.target, name, is_on, draft.notes))
 
 
 async def merge_old_notes(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
     """Rule on the ids that the source's notes name, unless the merge brings their revisions and so has done that."""
     engine = draft.engine
-    draft.reverts |= TAKEN_BACK.notes(TAKEN_BACK.later(source, draft.target))
     if not (notes := await _old_notes(engine, source, difference)):
         return
     entries = await engine.segments.entries(notes)

@@ -11,7 +11,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.errors import NotFound
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.claims import I64
-from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, Pack, Pointer, StoredCommit
+from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, NoteNode, Pack, Pointer, StoredCommit
 from hedgerow.storage.objects import NAME_LENGTH, Bytes, is_intact, object_name
 from hedgerow.util.tasks import Cache
 
@@ -118,6 +118,11 @@ class Commits:
             cuts = masks.decode(node.cuts)
             self._masks.put(pointer, cuts, cuts.nbytes)
         return cuts
+
+    async def note_node(self, pointer: Pointer) -> NoteNode:
+        node = await self._node(pointer)
+        assert isinstance(node, NoteNode)
+        return node
 
     async def _fetch(self, name: str) -> tuple[Pack, int]:
         try:

@@ -12,9 +12,11 @@ from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, keys_by_producer
+from hedgerow.engine.graph.notebook import Notebook
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
+from hedgerow.format.notes import Notes, from_text
 from hedgerow.format.pack import Base, Manifest, Node
 from hedgerow.format.segment import decode_type, encode_type
 from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN, SHADOWS, shadowed
@@ -68,13 +70,11 @@ class Version:
         return self.shared.counts.get(column, 0) if count is None else count
 
     @cached_property
-    def reverts(self) -> dict[str, str]:
-        """As in `Base`."""
-        return self.shared.reverts | self.base.reverts | self.manifest.reverts
-
-    def reverts_beyond(self, other: "Version") -> dict[str, str]:
-        """The entries of `reverts` that the other version lacks, or has otherwise."""
-        return dict(sorted(self.reverts.items() - other.reverts.items()))
+    def notes(self) -> Notebook:
+        tail = self.manifest.notes or Notes()
+        if text := self.shared.old_notes | self.base.old_notes | self.manifest.old_notes:
+            tail = from_text(text) | tail
+        return Notebook(self.nodes, self.base.notes, tail)
 
     def schema(self) -> pa.Schema:
         """The columns in their fixed order: id, payload, other row columns, then keys."""
@@ -259,31 +259,37 @@ class Version:
             old.counts | counts,
             old.is_counted or change.recounts,
             old.attaches + change.changes_values,
-            old.removals + bool(change.removes or change.reverts or freed),
+            old.removals + bool(change.removes or change.notes or freed),
             tail_masks,
-            old.reverts | change.reverts,
+            old.old_notes,
+            old.notes | change.notes if old.notes and change.notes else old.notes or change.notes,
         )
         return Version(self.nodes, manifest, self.base, self.shared, drafted=self.drafted)
 
     def tail_size(self) -> int:
         tail = self.manifest
         mask_bytes = sum(map(len, tail.masks.values()))
-        return len(tail.states) + _entries(tail) + mask_bytes // MASK_BYTES_AN_ENTRY
+        return (
+            len(tail.states) + _entries(tail) + 4 * len(tail.notes or ()) + mask_bytes // MASK_BYTES_AN_ENTRY
+        )
 
-    async def flushed(self, out: list[Node]) -> Manifest:
-        """The same content with an empty tail. The new nodes go to `out`, for the pack that holds the commit."""
-        tail, old = self.manifest, self.base
+    async def flushed(self, depth: int, out: list[Node], notes: Notebook | None = None) -> Manifest:
+        """The same content, or that with other notes, with an empty tail.
+
+        The new nodes go to `out`, for the pack that holds the commit, which is at this depth.
+        """
+        tail, old, whole = self.manifest, self.base, self.shared
         root, _ = await tree.rewrite(self.nodes, old.root, tail.states, tail.masks, out)
-        types, counts, reverts = old.types | tail.types, old.counts | tail.counts, old.reverts | tail.reverts
-        base = Base(root, types, counts, reverts, old.shared, old.copied + _entries(old))
+        trees = await (notes or self.notes).flushed(depth, out)
+        types, counts = old.types | tail.types, old.counts | tail.counts
+        base = Base(root, types, counts, {}, old.shared, old.copied + _entries(old), trees)
         # The maps are stored whole once copying the overrides has cost as much.
-        if base.copied + _entries(base) > _entries(self.shared) + 4 * _FEW:
-            whole = self.shared
-            out.append(Base(None, whole.types | types, whole.counts | counts, whole.reverts | reverts))
-            base = Base(root, shared=pack.pointer("", len(out) - 1))
+        if whole.old_notes or base.copied + _entries(base) > _entries(whole) + 4 * _FEW:
+            out.append(Base(None, whole.types | types, whole.counts | counts))
+            base = Base(root, shared=pack.pointer("", len(out) - 1), notes=trees)
         out.append(base)
         pointer = pack.pointer("", len(out) - 1)
-        return replace(tail, base=pointer, states={}, types={}, counts={}, masks={}, reverts={})
+        return replace(tail, base=pointer, states={}, types={}, counts={}, masks={}, old_notes={}, notes=None)
 
     def _freed(self, change: Change, counts: dict[str, int]) -> dict[str, bytes]:
         """The new types of the columns that the change takes from their last rows."""
@@ -324,4 +330,4 @@ class Version:
 
 
 def _entries(maps: Base | Manifest) -> int:
-    return len(maps.counts) + 4 * (len(maps.types) + len(maps.reverts))
+    return len(maps.counts) + 4 * (len(maps.types) + len(maps.old_notes))

@@ -18,6 +18,7 @@ from hedgerow.engine.reading import ancestry
 from hedgerow.engine.reading.provenance import known_writers
 from hedgerow.errors import HedgerowError
 from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.notes import REVERTS
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.storage.objects import Absent
 
@@ -45,7 +46,7 @@ async def commit_of(attempt: Attempt, op_id: str) -> Pointer:
         return revert.id
 
     async def lists_it(commit_id: Pointer) -> bool:
-        return op_id in (await commits.version(commit_id)).reverts.values()
+        return await (await commits.version(commit_id)).notes.has(REVERTS, op_id)
 
     for name in attempt.entries:
         if await lists_it(head := await attempt.resolve(name)):

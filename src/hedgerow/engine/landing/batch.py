@@ -77,7 +77,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
-        is_needed = self.plan.change.reverts or self.restores_bases
+        is_needed = self.plan.change.notes or self.restores_bases
         return [pack.split(self.reverted)[0]] if self.reverted and is_needed else []
 
     @property
@@ -248,5 +248,5 @@ async def _chain(
             break  # Only a flush can record that. The queue ends a batch with such a proposal.
     nodes: list[Node] = []
     if has_new_root or (chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL)):
-        chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
+        chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(parent.depth, nodes))
     return list(accepted.values()), chain, nodes

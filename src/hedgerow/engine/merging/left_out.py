@@ -46,7 +46,7 @@ async def count(draft: Draft, source_id: Pointer, source: Version, policy: Polic
         and not await repeats.was_counted(draft, work_id, work, each.commit.op_id)
     ]
     for op_id in await _Search(draft, source_id, source, policy, reverts).count() if reverts else ():
-        repeats.note_counted(draft, work_id, work, op_id)
+        await repeats.note_counted(draft, work_id, work, op_id)
 
 
 class _Rows(NamedTuple):

@@ -32,7 +32,7 @@ from hedgerow.engine.drafting.draft import Draft, Source, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.merging import bulk, left_out, spare_bases
-from hedgerow.engine.notes import detach_notes, old_keys, old_undos, repeats, reverted
+from hedgerow.engine.notes import old_keys, old_undos, repeats, reverted, union
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
@@ -141,12 +141,14 @@ class Merge:
         draft.source_id = source_id
         draft.order.kind = None if self._policy == "merge" else "removal"
         await reverted.refuse_repeat(draft, self._action, source_id, source)
+        ours = union.Side(await engine.commits.get(ref.head), draft.target.notes)
+        theirs = union.Side(await engine.commits.get(source_id), source.notes)
+        draft.notes = await union.merged(ours, theirs)
         await reverted.note_merge(draft, source)
-        detach_notes.note_merge(draft, source)
         await old_undos.check_merge(draft, self._action, source, self._policy == "source")
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
-        difference = await repeats.difference(draft, source_id, await engine.commits.get(source_id), source)
+        difference = await repeats.difference(draft, source_id, theirs.commit, source)
         await _Planner(draft, source, self._policy, self._parts, self._read).plan(difference)
         if not (draft.conflicts.total or draft.clashes):
             await left_out.count(draft, source_id, source, self._policy)

@@ -1,6 +1,6 @@
 """All the reverts of merges that a commit has in its history, on whichever branch they were made.
 
-`Version.reverts` lists them. Format 3 listed only those that refuse merges, so the others are found by their segments.
+Its notes list them. Format 3 listed only those that refuse merges, so the others are found by their segments.
 """
 
 from dataclasses import dataclass
@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import value_revisions
+from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import LINK
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -18,10 +18,11 @@ from hedgerow.engine.operations.operation import Attempt, writers
 from hedgerow.engine.rules import stored_cells
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
+from hedgerow.format.notes import REVERTS
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import CELL, Segment
-from hedgerow.format.states import CONTESTED, LIVE, SEEN
+from hedgerow.format.states import CONTESTED, LIVE, ROWS, SEEN
 from hedgerow.util.tasks import map_eagerly, offload
 
 _LISTED_SINCE_FORMAT = 4
@@ -51,9 +52,13 @@ class Revert:
 
 async def beyond(attempt: Attempt, target: Version, source: Version) -> list[Revert]:
     """Those of the target that the source lacks, unless the two have nothing to do with each other."""
-    op_ids = reverted.listed(target) | await _unlisted(attempt.engine, target, source)
-    if not (op_ids := op_ids - reverted.listed(source)) or not await _may_meet(target, source):
+    unlisted = await _unlisted(attempt.engine, target, source)
+    op_ids = {op_id for op_id in unlisted if not await source.notes.has(REVERTS, op_id)}
+    lacked = (each async for each, _, known in target.notes.beyond(REVERTS, source.notes) if known is None)
+    op_ids.update(filter(None, [await anext(lacked, "")]))
+    if not (op_ids and await _may_meet(attempt.engine, target, source)):
         return []
+    op_ids.update([each async for each in lacked])
     found = await map_eagerly(lambda op_id: _read(attempt, op_id), sorted(op_ids), _AT_ONCE)
     return [each for each in found if each]
 
@@ -62,10 +67,22 @@ async def _format_of(engine: Engine, number: int) -> int:
     return (await engine.segments.header((await engine.segments.entries([number]))[number])).version
 
 
-async def _may_meet(target: Version, source: Version) -> bool:
-    """Of two rivals the later knows the earlier, so one of the two versions has some state for it."""
+async def _may_meet(engine: Engine, target: Version, source: Version) -> bool:
+    """Of two rivals the later knows the earlier, so one of the two versions has some state for it.
+
+    A job that corrects itself is its own rival, so a small one's ids are looked up.
+    """
+    is_contested, of_rows = False, list[int]()
     async for numbers, states in source.live():
-        if (states & CONTESTED).any() or (await target.states(numbers)).any():
+        if (await target.states(numbers)).any():
+            return True
+        is_contested |= bool((states & CONTESTED).any())
+        of_rows += numbers[states & ROWS != 0].tolist()
+    if not is_contested or len(of_rows) > _AT_ONCE:
+        return is_contested
+    for segment in (await engine.segments.entries(of_rows)).values():
+        matches = await lookup.probe_live(engine, await engine.segments.claims(segment), target)
+        if np.any(await lookup.find(target, matches, segment.size)):
             return True
     return False
 
@@ -76,7 +93,8 @@ async def _read(attempt: Attempt, op_id: str) -> Revert | None:
         return None
     version = await engine.commits.version(commit_id)
     merges = {
-        entry: await reverted.merge_of(engine, entry, commit) for entry in reverted.entries_of(version, op_id)
+        entry: await reverted.merge_of(engine, entry, commit)
+        for entry in await reverted.entries_of(version, op_id)
     }
     is_unknown = any(not (merge or reverted.split(entry)[1]) for entry, merge in merges.items())
     kept = list(filter(None, merges.values()))
@@ -129,5 +147,5 @@ async def _merged_removals(engine: Engine, segment: Segment) -> I64:
 async def _op_id_if_revert(engine: Engine, commit: object) -> str:
     if not isinstance(commit, Commit) or len(commit.parents) > 1:
         return ""
-    is_revert = reverted.entries_of(await engine.commits.version(commit.id), commit.op_id)
+    is_revert = await reverted.entries_of(await engine.commits.version(commit.id), commit.op_id)
     return commit.op_id if is_revert else ""

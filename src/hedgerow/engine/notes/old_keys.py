@@ -48,7 +48,7 @@ async def take_back(draft: Draft, source: Version | None = None) -> None:
 async def _take_back_for(draft: Draft, commit: Commit, rows: I64) -> None:
     """If the commit that removed these rows is such a revert. It did take the keys of a row that the branch had had."""
     engine, commits = draft.engine, draft.engine.commits
-    for entry in reverted.entries_of(await commits.version(commit.id), commit.op_id):
+    for entry in await reverted.entries_of(await commits.version(commit.id), commit.op_id):
         merged_id, merge_id = reverted.split(entry)
         if not merge_id and not await is_collected(engine, merged_id):
             now, brought = await draft.so_far(), await commits.version(merged_id)

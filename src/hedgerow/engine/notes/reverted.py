@@ -10,6 +10,7 @@ A change to what stands counts among the manifest's removals, so it makes every 
 On a protected branch it takes the right to replace.
 """
 
+import math
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress
@@ -31,31 +32,21 @@ from hedgerow.engine.history.descent import (
     unless_collected,
 )
 from hedgerow.format.claims import Mask
+from hedgerow.format.notes import REVERTS, STANDING, Standing
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import DATE_PRODUCER, ROW_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.util.tasks import map_eagerly
 
 _COMMITS_AT_ONCE = 16
-_UNDONE_BY = "/"
-"""Joins an entry to a commit that undid its revert, and was itself reverted. That key keeps the earlier revert."""
-_LISTED = "/revert "
-"""Begins a key that only lists a revert, be it of another branch's merge. It is never cleared."""
-_merges: dict[tuple[str, ...], Pointer] = {}
-"""What `merge_of` has found, by the entry, and the revert's parent and packs."""
-_witnesses: dict[str, int] = {}
-"""For each entry of `Version.reverts`, the `_witness` of the commit that was merged. Its id fixes that."""
+_SHORT_HISTORY = 64
+"""A history of no more commits is read whole, to learn when it began."""
+_NEVER_REVERTED = Standing("")
 
 
-def listed(version: Version) -> set[str]:
-    """The op ids of the reverts of merges that it has had."""
-    items = version.reverts.items()
-    return {op_id for key, op_id in items if op_id and (key.startswith(_LISTED) or not key.startswith("/"))}
-
-
-def entries_of(version: Version, op_id: str) -> list[str]:
+async def entries_of(version: Version, op_id: str) -> tuple[str, ...]:
     """Those that an operation made, given its own version. There are none unless it undid a merge."""
-    return [key for key, each in version.reverts.items() if each == op_id and _UNDONE_BY not in key]
+    return await version.notes.get(REVERTS, op_id) or ()
 
 
 def split(entry: str) -> tuple[Pointer, Pointer]:
@@ -66,11 +57,12 @@ def split(entry: str) -> tuple[Pointer, Pointer]:
 
 async def merge_of(engine: Engine, entry: str, revert: StoredCommit) -> StoredCommit | None:
     """None unless the revert keeps it from being collected, so that no collection changes an answer."""
-    if (key := (entry, *revert.parents, *revert.packs)) not in _merges:
+    if (kept_id := engine.reverted_merges.get(key := (entry, *revert.parents, *revert.packs))) is None:
         merged_id, merge_id = split(entry)
         merge_id = merge_id or await _unrecorded_merge(engine, merged_id, revert)
-        _merges[key] = merge_id if await _keeps(engine, revert, merge_id) else ""
-    return await if_kept(engine, _merges[key])
+        kept_id = merge_id if await _keeps(engine, revert, merge_id) else ""
+        engine.reverted_merges.put(key, kept_id, 1)
+    return await if_kept(engine, kept_id)
 
 
 async def _unrecorded_merge(engine: Engine, merged_id: Pointer, revert: StoredCommit) -> Pointer:
@@ -97,58 +89,57 @@ async def _has_behind_it(engine: Engine, commit: StoredCommit, earlier: StoredCo
     return any([await descends(engine, parent, earlier) for parent in commit.parents])
 
 
-def note_revert(
+async def note_revert(
     draft: Draft, commit_id: Pointer, commit: StoredCommit, before: Version, after: Version
 ) -> None:
     """A revert of a merge stands from now on. Reverts that the commit brought or undid go back to how they were."""
-    op_id, standing = draft.attempt.intent.op_id, draft.target.reverts
-    for entry, revert in _beyond(after, before):
-        if not revert and before.reverts.get(entry):
-            draft.reverts[entry] = op_id
-            if len(commit.parents) == 1:
-                draft.reverts[f"{entry}{_UNDONE_BY}{commit_id}"] = before.reverts[entry]
-        elif revert and standing.get(entry) == revert:
-            draft.reverts[entry] = ""
+    op_id, changes = draft.attempt.intent.op_id, draft.notes.standing
+    for entry, note in await _beyond(after, before):
+        ours, was = await _standing(draft.target, entry), await _standing(before, entry)
+        if not note.op_id and was.op_id:
+            undone = {commit_id: was.op_id} if len(commit.parents) == 1 else {}
+            changes[entry] = Standing(op_id, note.merged_at, tuple((dict(ours.earlier) | undone).items()))
+        elif note.op_id and ours.op_id == note.op_id:
+            changes[entry] = ours._replace(op_id="")
     if len(commit.parents) > 1:
-        entry = f"{commit.parents[1]} {commit_id}"
-        if draft.written or not standing.get(entry):  # A repeat that undoes nothing is not the one to revert.
-            draft.reverts[entry] = op_id
+        ours = await _standing(draft.target, entry := f"{commit.parents[1]} {commit_id}")
+        if draft.written or not ours.op_id:  # A repeat that undoes nothing is not the one to revert.
+            changes[entry] = Standing(op_id, math.ceil(commit.time.timestamp()), ours.earlier)
     for producer in draft.changed or [NO_PRODUCER]:  # Whoever may undo those values may keep them undone.
-        draft.supersede(producer, only_if=draft.reverts)
-    if op_id in draft.reverts.values():
-        draft.reverts[_LISTED + op_id] = op_id
+        draft.supersede(producer, only_if=changes)
+    if entries := tuple(entry for entry, note in changes.items() if note.op_id):
+        draft.notes.reverts[op_id] = entries
 
 
 async def note_merge(draft: Draft, source: Version) -> None:
-    """Take over the reverts of this branch's own merges that were made, or undone, on the source. List all."""
+    """Take over the reverts of this branch's own merges that were made, or undone, on the source."""
     engine, target, (ref, _) = draft.engine, draft.target, draft.attempt.branch(draft.branch)
-    for entry, op_id in _beyond(source, target):
-        if op_id:
+    for entry, note in await _beyond(source, target):
+        if op_id := note.op_id:
             merge = await if_kept(engine, split(entry)[1])
             is_own = merge and await follows(engine, await engine.commits.get(ref.head), merge)
             if is_own and not await _has(
                 engine, ref.head, revert_id := await commit_of(draft.attempt, op_id)
             ):
-                await _take_over(draft, entry, op_id, await engine.commits.get(revert_id))
-        elif ours := target.reverts.get(entry):
+                await _take_over(draft, entry, note, await engine.commits.get(revert_id))
+        elif ours := (await _standing(target, entry)).op_id:
             revert = await engine.commits.get(await commit_of(draft.attempt, ours))
             if await _has_writes(engine, source, revert):
-                await _take_over(draft, entry, "", revert)
-    draft.reverts |= {_LISTED + op_id: op_id for op_id in sorted(listed(source) - listed(target))}
+                await _take_over(draft, entry, note, revert)
 
 
-async def _take_over(draft: Draft, entry: str, op_id: str, revert: StoredCommit) -> None:
+async def _take_over(draft: Draft, entry: str, note: Standing, revert: StoredCommit) -> None:
     """It takes the right that the revert itself would."""
     written = (await draft.engine.segments.entries(revert.segments)).values()
     producers = {each.producer or ROW_PRODUCER for each in written} - {DATE_PRODUCER}
     draft.superseded |= {NO_PRODUCER} if ROW_PRODUCER in producers or not producers else producers
-    draft.reverts[entry] = op_id
+    draft.notes.standing[entry] = note._replace(earlier=(await _standing(draft.target, entry)).earlier)
 
 
 async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
     """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
     engine, commits = draft.engine, draft.engine.commits
-    for entry, op_id in await _suspects(draft, source):
+    for entry, op_id in await _suspects(draft, source_id, source):
         merged_id, _ = split(entry)
         if not (work := await last_change(engine, merged_id)):
             continue
@@ -174,9 +165,8 @@ async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: V
 async def _has_earlier_revert(draft: Draft, head: Pointer, entry: str) -> bool:
     """A revert that was undone and made again is the same to a commit that has neither of those steps."""
     engine = draft.engine
-    for key, op_id in draft.target.reverts.items():
-        of, _, undoing_id = key.partition(_UNDONE_BY)
-        if of == entry and await if_kept(engine, undoing_id):
+    for undoing_id, op_id in (await _standing(draft.target, entry)).earlier:
+        if await if_kept(engine, undoing_id):
             earlier_id = await commit_of(draft.attempt, op_id)
             is_had = await if_kept(engine, earlier_id) and await _has(engine, head, earlier_id)
             if is_had and not await _has(engine, head, undoing_id):
@@ -184,24 +174,48 @@ async def _has_earlier_revert(draft: Draft, head: Pointer, entry: str) -> bool:
     return False
 
 
-def _beyond(version: Version, other: Version) -> list[tuple[str, str]]:
-    return [item for item in version.reverts_beyond(other).items() if _UNDONE_BY not in item[0]]
+async def _standing(version: Version, entry: str) -> Standing:
+    return await version.notes.get(STANDING, entry) or _NEVER_REVERTED
 
 
-async def _suspects(draft: Draft, source: Version) -> list[tuple[str, str]]:
-    """The standing reverts whose work the source may have. The others are ruled out in bulk, by `_may_follow`."""
-    if not (standing := [item for item in _beyond(draft.target, source) if item[1]]):
-        return []
-    unread = [entry for entry, _ in standing if entry not in _witnesses]
-    read = await map_eagerly(
-        partial(last_change, draft.engine), [split(e)[0] for e in unread], _COMMITS_AT_ONCE
+async def _beyond(version: Version, other: Version, since: float = -math.inf) -> list[tuple[str, Standing]]:
+    """The entries that the other lacks, or has for another revert. Those merged before this time may be missing."""
+    found = version.notes.beyond(STANDING, other.notes, lambda subtree: subtree.merged_at >= since)
+    return sorted(
+        [(entry, note) async for entry, note, known in found if not known or known.op_id != note.op_id]
     )
-    for entry, work in zip(unread, read, strict=True):
-        if work:
-            _witnesses[entry] = await _witness(draft.engine, work[0])
-    standing = [item for item in standing if item[0] in _witnesses]
-    passes = await _may_follow(source, [_witnesses[entry] for entry, _ in standing])
-    return list(compress(standing, passes.tolist()))
+
+
+async def _suspects(draft: Draft, source_id: Pointer, source: Version) -> list[tuple[str, str]]:
+    """The standing reverts whose work the source may have. The others are ruled out in bulk, by `_may_follow`."""
+    engine = draft.engine
+    began = await _beginning(engine, source_id) if STANDING.name in draft.target.notes.roots else -math.inf
+    notes = await _beyond(draft.target, source, began)
+    if not (standing := [(entry, note.op_id) for entry, note in notes if note.op_id]):
+        return []
+    witnesses = await map_eagerly(
+        partial(_witness_of_work, engine), [e for e, _ in standing], _COMMITS_AT_ONCE
+    )
+    return list(compress(standing, (await _may_follow(source, witnesses)).tolist()))
+
+
+async def _beginning(engine: Engine, head: Pointer) -> float:
+    """A time before which a history has no commit. A job that started empty need not be asked about older work."""
+    found, began = [head], math.inf
+    for commit_id in found:
+        commit = await engine.commits.get(commit_id)
+        if len(found) + commit.depth > _SHORT_HISTORY:
+            return -math.inf
+        found += [parent for parent in commit.parents if parent not in found]
+        began = min(began, commit.time.timestamp())
+    return began
+
+
+async def _witness_of_work(engine: Engine, entry: str) -> int:
+    if (witness := engine.witnesses.get(entry)) is None:
+        work = await last_change(engine, split(entry)[0])
+        engine.witnesses.put(entry, witness := await _witness(engine, work[0]) if work else 0, 1)
+    return witness
 
 
 @dataclass

@@ -140,8 +140,8 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     before, after = await commits.version(undone.parents[0]), await commits.version(commit_id)
     await _Revert(draft, before, after).plan()
     draft.reverted = commit_id
-    reverted.note_revert(draft, commit_id, undone, before, after)
-    old_undos.note_revert(draft, before, after)
+    await reverted.note_revert(draft, commit_id, undone, before, after)
+    await old_undos.note_revert(draft, before, after)
     await withdrawing.revert_old_notes(draft, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 

@@ -1,0 +1,110 @@
+"""What a commit remembers of reverts, detaches and repeated merges, where the states of segments cannot say it.
+
+Formats 2 to 4 kept all of it in one map of text. Only `from_text` knows that form.
+"""
+
+from dataclasses import dataclass
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+T = TypeVar("T")
+ANY_TIME = 1 << 62
+
+
+class Standing(NamedTuple):
+    """Of a merge that was reverted."""
+
+    op_id: str
+    """That of the revert, or empty if that was undone."""
+    merged_at: int = ANY_TIME
+    """In seconds, no earlier than the merged commit's time."""
+    earlier: tuple[tuple[str, str], ...] = ()
+    """Each commit that undid a revert of it and was itself reverted, with that revert's op id."""
+
+
+class Merged(NamedTuple):
+    commit: str
+    before: str = ""
+    """The head that it was merged into, which has the note before this one."""
+    depth: int = 0
+    """How deep in their line the commit of any of those notes lies."""
+
+
+class LastDetach(NamedTuple):
+    removals: int
+    """Its manifest's count. Along a line that only rises, so the later of two notes is the greater."""
+    op_id: str
+
+
+class Notes(msgspec.Struct, array_like=True):
+    """Some notes of each kind: those of a change, of a manifest's tail, or of a leaf."""
+
+    standing: dict[str, Standing] = {}
+    """By the ids of the merge's source and of the merge, with a space between. Format 2 has only the first."""
+    reverts: dict[str, tuple[str, ...]] = {}
+    """By op id, each revert of a merge on any branch, with the keys of `standing` that it set."""
+    detaches: dict[str, LastDetach] = {}
+    """By line."""
+    merged: dict[str, Merged] = {}
+    """By a line, a slash and perhaps a revert's op id. See `repeats`."""
+    joined: dict[str, int] = {}
+    """For a line with many notes, a depth up to which they have all been taken in."""
+    missed: dict[str, int] = {}
+    taken_back: dict[str, int] = {}
+    """These two are format 4's `Switches`."""
+
+    def __len__(self) -> int:
+        return sum(map(len, msgspec.structs.astuple(self)))
+
+    def __or__(self, later: "Notes") -> "Notes":
+        return Notes(*(kind.of(self) | kind.of(later) for kind in KINDS))
+
+
+@dataclass(frozen=True)
+class Kind(Generic[T]):
+    """One field of `Notes`."""
+
+    name: str
+
+    def of(self, notes: Notes) -> dict[str, T]:
+        found: dict[str, T] = getattr(notes, self.name)
+        return found
+
+
+STANDING: Kind[Standing] = Kind("standing")
+REVERTS: Kind[tuple[str, ...]] = Kind("reverts")
+DETACHES: Kind[LastDetach] = Kind("detaches")
+MERGED: Kind[Merged] = Kind("merged")
+JOINED: Kind[int] = Kind("joined")
+MISSED: Kind[int] = Kind("missed")
+TAKEN_BACK: Kind[int] = Kind("taken_back")
+KINDS: list[Kind[Any]] = [Kind(name) for name in Notes.__struct_fields__]
+
+
+def from_text(text: dict[str, str]) -> Notes:
+    """The notes that a `reverts` map stands for. Formats 2 and 3 listed only the reverts that stood."""
+    notes, earlier = Notes(), dict[str, list[tuple[str, str]]]()
+    for key, value in text.items():
+        if (name := key.removeprefix("/detached ")) != key:
+            removals, _, op_id = value.partition(" ")
+            notes.detaches[name] = LastDetach(int(removals), op_id)
+        elif (name := key.removeprefix("/merged ")) != key and value:
+            commit, *more = value.split(" ")
+            notes.merged[name] = Merged(commit, more[0], int(more[1])) if more else Merged(commit)
+        elif (name := key.removeprefix("/missed\t")) != key:
+            notes.missed[name] = int(value)
+        elif (name := key.removeprefix("/removal reverted\t")) != key:
+            notes.taken_back[name] = int(value)
+        elif key.startswith("/revert ") and value:
+            notes.reverts.setdefault(value, ())
+        elif "/" not in key:
+            notes.standing[key] = Standing(value)
+            if value:
+                notes.reverts[value] = (*notes.reverts.get(value, ()), key)
+        elif not key.startswith("/"):
+            entry, _, undoing_id = key.partition("/")
+            earlier.setdefault(entry, []).append((undoing_id, value))
+    for entry, undone in earlier.items():
+        notes.standing[entry] = Standing(text.get(entry, ""), earlier=tuple(undone))
+    return notes
