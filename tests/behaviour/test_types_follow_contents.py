@@ -10,6 +10,7 @@ from test_plain_writers import plain  # noqa: F401
 import hedgerow
 from hedgerow import InvalidInput
 from hedgerow.engine.drafting import column_types, draft
+from hedgerow.engine.landing import batch
 from hedgerow.engine.merging import bulk
 from hedgerow.service import messages
 
@@ -148,6 +149,16 @@ def test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_d
     assert column(store, "nulls", prefix + "x").items() >= {"b": None, "c": "text"}.items()
     store.revert(merge.id, "nulls")
     assert type_of(store, "nulls", prefix + "x") == pa.int64()
+
+
+def test_a_large_merge_is_refused_for_a_clash_in_leaves_that_no_tail_touches(tmp_path, monkeypatch):
+    monkeypatch.setattr(bulk, "LEAST_SEGMENTS", 1)
+    monkeypatch.setattr(batch, "PRIVATE_TAIL", 0)
+    store = hedgerow.connect(tmp_path)
+    write(store.create_branch("numbers"), "", "a", [1])
+    write(store.create_branch("text"), "", "b", ["text"])
+    for sides in ("text", "numbers"), ("numbers", "text"):
+        assert "clash of types" in str(refused(store, *sides))
 
 
 @PREFIXES

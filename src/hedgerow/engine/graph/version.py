@@ -51,7 +51,7 @@ class Version:
     base: Base
     shared: Base
     drafted: Mapping[int, tree.OpenLeaf] = field(default_factory=dict, kw_only=True)
-    """Leaves that override the stored ones while a large change is planned. Only look-ups by number heed them."""
+    """Leaves that override the stored ones while a large change is planned."""
 
     @cached_property
     def types(self) -> dict[str, bytes]:
@@ -163,7 +163,7 @@ class Version:
     async def leaves_apart(self, other: "Version") -> list[int]:
         """In order, the leaves that it may not share with the other version."""
         stored = await tree.differing_leaves(self.nodes, self.base.root, other.base.root)
-        return sorted({*stored, *self.tail_by_leaf, *other.tail_by_leaf})
+        return sorted({*stored, *self._unstored_leaves(), *other._unstored_leaves()})
 
     async def beyond(self, other: "Version") -> Difference:
         """The segments that are live here and not held just so by `other`, or that only this version has seen."""
@@ -181,7 +181,7 @@ class Version:
 
     async def live(self, flags: int = LIVE) -> AsyncIterator[tuple[I64, I64]]:
         """The numbers and states of all the live segments, or of those with any of `flags`, a leaf at a time."""
-        leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self.tail_by_leaf}
+        leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self._unstored_leaves()}
         for index in sorted(leaves):
             found = await self.leaf(index)
             at = np.flatnonzero(found & flags)
@@ -290,6 +290,9 @@ class Version:
         out.append(base)
         pointer = pack.pointer("", len(out) - 1)
         return replace(tail, base=pointer, states={}, types={}, counts={}, masks={}, old_notes={}, notes=None)
+
+    def _unstored_leaves(self) -> set[int]:
+        return {*self.tail_by_leaf, *self.drafted}
 
     def _freed(self, change: Change, counts: dict[str, int]) -> dict[str, bytes]:
         """The new types of the columns that the change takes from their last rows."""
