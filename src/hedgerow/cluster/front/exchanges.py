@@ -18,6 +18,7 @@ from typing import cast
 import httptools
 
 from hedgerow.api.hosts import MAP_HEADER
+from hedgerow.cluster.front import idle
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
@@ -277,8 +278,12 @@ class Exchange(asyncio.BufferedProtocol):
     async def _begin(self) -> bool:
         """Wait for the next request. One that is malformed is refused here."""
         while (end := self._held.find(_END, 0, _HEAD_BYTES)) < 0 and len(self._held) <= _HEAD_BYTES:
-            if not await self._wait(IDLE_SECONDS):
-                return False
+            idle.waiting[self.abort] = monotonic()
+            try:
+                if not await self._wait(IDLE_SECONDS):
+                    return False
+            finally:
+                idle.waiting.pop(self.abort, None)
         text, self._held = self._held[: end + len(_END)], self._held[end + len(_END) :]
         head = self.head = _parsed(text if end >= 0 else b"")
         is_endless = head.is_chunked or not head.path

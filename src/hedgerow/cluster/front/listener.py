@@ -11,6 +11,7 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
+from hedgerow.cluster.front import idle
 from hedgerow.util.tasks import spawn
 
 _BACKLOG = 4096
@@ -45,11 +46,14 @@ class Acceptor:
     def _accept(self) -> None:
         try:
             for _ in range(_BACKLOG):
-                spawn(self._open(self._socket.accept()[0]))
+                spawn(self._open(connection := self._socket.accept()[0]))
+                if idle.is_scarce(connection.fileno()):
+                    idle.close_idlest(2)
         except (BlockingIOError, ConnectionError):
             pass
         except OSError as error:
             logger.warning("cannot accept a connection: %s", error)
+            idle.close_idlest(_BACKLOG)
             self._loop.remove_reader(self._socket.fileno())
             self._loop.call_later(_REST_SECONDS, self._watch)
 
