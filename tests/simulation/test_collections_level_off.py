@@ -1,44 +1,108 @@
-"""A full collection costs what was dropped since the last, and still finds every old pack that has lost its ref."""
+"""A full collection costs what is new or was dropped since the last, and still finds all that has lost its ref."""
 
 import pytest
 from history import History, collect
+from test_tally import SMALL_TABLES
 from world import simulate
 
-from hedgerow.collect import survivors
-from hedgerow.engine.core import Engine
-from hedgerow.errors import NotFound
-from hedgerow.format import records
+from hedgerow.collect import counts, keys
+from hedgerow.collect.tracing import Tracer
+from hedgerow.errors import NotFound, Unavailable
+from hedgerow.format import pack, records
 from hedgerow.service import messages
 
 
-@pytest.mark.parametrize("inline_epochs", [0, 2000])
-def test_it_does_not_ask_again_about_packs_that_are_gone(inline_epochs, monkeypatch):
-    asked, read_settled = [], Engine.read_settled
+@pytest.fixture
+def packs_read(monkeypatch):
+    names, read = [], Tracer.read
+    monkeypatch.setattr(Tracer, "read", lambda self, name: names.append(name) or read(self, name))
+    return names
 
-    async def counting(self, keys):
-        asked.extend(key for key in keys if key.startswith(records.GONE))
-        return await read_settled(self, keys)
 
+async def aged(world, steps):
+    """Returns the history, and the commit of a branch that each step left behind."""
+    history, kept = History(world, [await world.start()]), []
+    await history.branch("main")
+    for step in range(steps):
+        await history.add("main", {f"m{step}": step})
+        await history.branch(f"kept{step}", "main")
+        kept.append((await history.add(f"kept{step}", {"k": step})).id)
+        await collect(history.processes[0])
+    return history, kept
+
+
+@pytest.mark.parametrize("inline_keys", [0, 2000])
+def test_it_asks_only_about_new_packs_and_garbage(inline_keys, packs_read):
     async def story(world):
-        process = await world.start()
-        history, counts, kept = History(world, [process]), [], []
-        await history.branch("main")
+        history, kept = await aged(world, 3)
+        process, asked, listed, costs = history.processes[0], set(), [], []
+
+        async def note(method, *args):
+            asked.update(key for key in args if method == "get" and str(key).startswith(records.GONE))
+            listed.extend(args * (method == "names"))
+
         for step in range(12):
-            await history.branch(f"kept{step}", "main")
-            kept.append(await history.add(f"kept{step}", {"k": step}))
+            await history.add("main", {f"n{step}": step})
             for job in range(3):
                 await history.branch("job", "main")
                 await history.add("job", {"j": job})
                 await history.delete("job")
-            asked.clear()
+            for each in asked, listed, packs_read:
+                each.clear()
+            process.before_call = note
             assert (await collect(process)).packs == 3
-            counts.append(len(asked))
-        assert counts == [3] * 12
-        await history.delete("kept2")
+            costs.append((len(asked), len(packs_read), len(listed) <= 4))
+        assert costs == [(4, 4 + 3, True)] * 12
+        await history.delete("kept1")
+        packs_read.clear()
         assert (await collect(process)).packs == 1
+        assert packs_read == [pack.split(kept[1])[0]]
         with pytest.raises(NotFound, match="was collected"):
-            await process.request(messages.Describe(kept[2].id))
+            await process.request(messages.Describe(kept[1]))
         await history.verify()
 
-    monkeypatch.setattr(Engine, "read_settled", counting)
-    simulate(0, story, [(survivors, "_INLINE_EPOCHS", inline_epochs)])
+    simulate(0, story, [*SMALL_TABLES, (counts, "INLINE_KEYS", inline_keys)])
+
+
+def test_a_trunk_that_is_deleted_costs_only_what_no_other_ref_holds(packs_read):
+    async def story(world):
+        history, _ = await aged(world, 8)
+        for name in "main", "kept7", "kept6":
+            await history.delete(name)
+        packs_read.clear()
+        assert (await collect(history.processes[0])).packs == len(packs_read) == 4
+        await history.verify()
+
+    simulate(0, story, SMALL_TABLES)
+
+
+@pytest.mark.parametrize("lost", ["counts", "garbage"])
+def test_it_counts_all_again_if_it_cannot_take_off_links(lost):
+    async def story(world):
+        history, kept = await aged(world, 8)
+        await history.delete("kept1")
+        root = records.decode(world.refs.entries[keys.COUNTS].value, type=counts.Stored).root
+        del world.objects.stored[root if lost == "counts" else pack.split(kept[1])[0]]
+        freed = await collect(await world.start())
+        assert (freed.packs, freed.segments) == (1, 1)
+        await history.verify()
+
+    simulate(0, story, SMALL_TABLES)
+
+
+def test_it_frees_a_store_that_has_no_room_even_for_the_counts():
+    def refuse(name, data):
+        raise Unavailable("the disk is full")
+
+    async def story(world):
+        history, kept = await aged(world, 8)
+        world.objects.put = refuse
+        for step in 1, 2:
+            await history.delete(f"kept{step}")
+            assert (await collect(history.processes[0])).packs == 1
+            assert pack.split(kept[step])[0] not in world.objects.stored
+            assert keys.COUNTS not in world.refs.entries
+        del world.objects.put
+        await history.verify()
+
+    simulate(0, story, [*SMALL_TABLES, (counts, "INLINE_KEYS", 0), (counts, "_MOST_INLINE_KEYS", 0)])

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 from history import History, collect
+from test_uploads import SMALL_PARTS, Lab
 from world import NO_RIDING, simulate
 
 from hedgerow.collect import full
@@ -76,34 +77,34 @@ def test_a_lost_commit_whose_op_record_is_lost_too_keeps_all_that_is_as_old(kind
     simulate(0, story, NO_RIDING)
 
 
-def test_a_commit_that_is_made_and_lost_between_the_marks_is_traced_too(monkeypatch):
-    """The audio that it names is kept only if its segment is marked."""
+def test_a_commit_that_is_made_and_lost_during_the_collection_is_traced_too(monkeypatch):
+    """The audio that it names is kept only if that is done."""
 
     async def story(world):
-        history, _ = await trunk(world)
-        written, marked = [], []
+        lab, taken = await Lab.open(world), {}
 
-        def after_a_lost_write(step):
+        def after_a_lost_write(step, clips):
             async def run(*args):
-                commit = await history.add("main", {f"new-{len(written)}": 0})
-                stored = await history.processes[0].engine.commits.get(commit.id)
-                written.extend(stored.segments)
-                del world.objects.stored[pack.split(commit.id)[0]]
+                name = pack.split((await lab.upload(lab.other, "main", clips)).id)[0]
+                taken[name] = world.objects.stored.pop(name)
                 return await step(*args)
 
             return run
 
-        async def decide(self):
-            marked.extend(map(self._mark.wrote, written))
-            return 0
+        with monkeypatch.context() as patch:
+            patch.setattr(full.parts, "oldest_upload", after_a_lost_write(full.parts.oldest_upload, "c"))
+            condemn = full._Collection._condemn_unless_gone
+            late = after_a_lost_write(condemn, "e")
+            patch.setattr(
+                full._Collection, "_condemn_unless_gone", lambda *a: (late if a[2] else condemn)(*a)
+            )
+            await collect(await world.start())
+        assert (len(taken), lab.sent) == (2, [])
+        assert lab.stored() == set("abcdef")
+        world.objects.stored |= taken
+        await lab.verify()
 
-        monkeypatch.setattr(full.parts, "oldest_upload", after_a_lost_write(full.parts.oldest_upload))
-        monkeypatch.setattr(full._Collection, "_condemn", after_a_lost_write(full._Collection._condemn))
-        monkeypatch.setattr(full._Collection, "_decide", decide)
-        await collect(await world.start())
-        assert marked == [True, True]
-
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, [*NO_RIDING, *SMALL_PARTS])
 
 
 def test_a_commit_that_is_only_out_of_reach_stops_the_collection():
@@ -130,6 +131,7 @@ class WithANodeAway:
         self.__dict__.update(vars(objects))
         self._world, self._misses = world, 0
         self.epochs = lambda: self._count() or objects.epochs()
+        self.delete = lambda names: self._count() or objects.delete(sorted({*names} - world.objects.unlisted))
 
     def misses(self):
         return self._misses

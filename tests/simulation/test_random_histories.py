@@ -20,6 +20,7 @@ from world import EAGER_PARKING, simulate
 from hedgerow.api.outcomes import Commit
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
+from hedgerow.collect.tally import Garbage
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.graph.version import Version
@@ -202,8 +203,8 @@ def test_a_seed_replays_exactly_in_another_interpreter():
     assert replayed.decode().strip() == run(3)
 
 
-async def _nothing(*_):
-    pass
+async def _all_condemned(self, *_):
+    return Garbage(packs=set(await keys.suffixes(self._refs, "doubt/")))
 
 
 async def _anything_holds(*_):
@@ -221,7 +222,7 @@ async def _drop_keys(self, names):
 @pytest.mark.parametrize(
     "planted",
     [
-        pytest.param((full._Collection, "_mark_again", _nothing), id="one mark"),
+        pytest.param((full._Collection, "_look_again", _all_condemned), id="one look"),
         pytest.param((Fence, "guard", lambda _: {"store": 1}), id="no fence"),
         pytest.param((archive.Archiver, "evict", _evict_at_once), id="early eviction"),
         pytest.param((Packs, "move", _drop_keys), id="packs that never become objects"),

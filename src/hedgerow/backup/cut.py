@@ -39,7 +39,7 @@ _LEFT_BEHIND = (
     *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED, keys.REFUSED),  # So do these.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(keys.UNCHANGED, records.LAST_REMOVAL, records.LAST_RIVAL_WRITE),  # Only their revisions mean anything.
-    *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.
+    *(records.BUNDLE, records.BUNDLER, keys.COUNTS, records.RETIRED, keys.UNTIDY),  # Caches, and garbage.
     records.PACK,  # They are copied as objects.
 )
 _LAST_KEY = "\U0010ffff"

@@ -2,7 +2,7 @@
 
 `routine` runs a round every half minute: it closes `epochs`, has `sweep` free what they never published, and moves
 old keys to the `archive`, the log to objects (`logparts`) and idle refs to tables (`parking`). `full` frees what no
-ref reaches, and `check` verifies what they do.
+ref reaches, which the `tally` of links tells it, and ends with `tidying`. `check` verifies what they do reach.
 
 Why nothing that is needed is deleted. Every deletion rests on a fact that can never change again, so collectors may
 overlap, pause or crash.
@@ -12,8 +12,8 @@ overlap, pause or crash.
 2. That same transaction saves an op record, which names the objects. So a sweep learns what a closed epoch published
    from its op records, however the branches move meanwhile, and deletes only the rest.
 3. A published commit that no ref reaches could still be pinned by its id. So a full collection first condemns it, which
-   stops new operations from naming it, and closes the epochs of those that began earlier. It then marks again, and
-   deletes only what is still unmarked.
+   stops new operations from naming it, and closes the epochs of those that began earlier. It then looks again, and
+   deletes only what is still unheld.
 4. Objects are deleted only while they bear this store's mark and no other's (`deletion`). Refs that went back too
    little for a mark to show it have had a cold start, and what was unpublished then waits a week (`sparing`).
 """

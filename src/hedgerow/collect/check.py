@@ -7,13 +7,14 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import deletion, epochs, keys, logparts, lost_parts, mark, parts, sparing
+from hedgerow.collect import deletion, epochs, keys, logparts, lost_parts, mark, parts, sparing, untidy
+from hedgerow.collect.counts import Counts, Miscounted
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
 from hedgerow.engine.cells import index_check
 from hedgerow.engine.core import Engine
-from hedgerow.errors import Unavailable
+from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import commit_in
@@ -92,6 +93,10 @@ class _Check:
         self._kept.update(upkeep)
         riding = await self._riding()
         is_spared = await sparing.spared(engine)
+        counts, counted, orphaned = await Counts.load(engine), Names(), []
+        with suppress(Miscounted):  # They are made again.
+            async for own in counts.objects():
+                counted.update(own)
         for epoch in sorted(
             {
                 *self._kept.epochs(),
@@ -102,13 +107,17 @@ class _Check:
             names = self._kept.of(epoch) | self._mark.packs.of(epoch)
             await self._verify(sorted(names), upkeep, riding)
             if epoch < closed and self._is_complete:
-                others = set(await engine.objects.names(epoch)) - names
-                self._report.orphaned += sum(not is_spared(name) for name in others)
+                others = set(await engine.objects.names(epoch)) - names - counted.of(epoch)
+                self._report.orphaned += (count := sum(not is_spared(name) for name in others))
+                orphaned += [epoch] * bool(count)
         await self._explain_stops()
         await self._test_index()
         await self._report_unrecorded()
         if kept := await deletion.why_kept(engine):
             self._report.kept = identity.advice(kept)
+        elif not counts.is_new:
+            with suppress(Unauthorized, Unavailable):
+                await untidy.note(engine.refs, orphaned)
         return self._report
 
     async def lost_records(self) -> dict[Pointer, str]:

@@ -2,9 +2,13 @@
 
 from collections.abc import Sequence
 
-from hedgerow.collect import holds, sparing
+from hedgerow.collect import holds, replaced, sparing, untidy
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
+from hedgerow.storage.copies import misses
+from hedgerow.storage.objects import epoch_of
+
+_NAMES_AT_ONCE = 4096
 
 
 async def why_kept(engine: Engine) -> str:
@@ -13,15 +17,22 @@ async def why_kept(engine: Engine) -> str:
 
 
 async def delete(engine: Engine, names: Sequence[str]) -> int:
-    """Returns how many went. Whoever else wrote one of them had left a mark before, which is looked for now."""
+    """Returns how many went. Whoever else wrote one of them had left a mark before, which is looked for now.
+
+    If any may be left, a full collection comes back to its epoch.
+    """
     if not names:
         return 0
-    found = await identity.survey(engine.refs, engine.objects, engine.store)
-    if found.kept or found.identity.role:
+    found, missed = await identity.survey(engine.refs, engine.objects, engine.store), misses(engine.objects)
+    if found.identity.role:
         return 0
-    if names := await holds.not_held(engine.refs, await sparing.not_spared(engine, names)):
-        await engine.objects.delete(names)
-    return len(names)
+    free = [] if found.kept else await holds.not_held(engine.refs, await sparing.not_spared(engine, names))
+    for at in range(0, len(free), _NAMES_AT_ONCE):
+        await engine.objects.delete(free[at : at + _NAMES_AT_ONCE])
+    if left := set(names).difference(free if misses(engine.objects) == missed else ()):
+        left -= await replaced.kept(engine)  # Those are retired again.
+        await untidy.note(engine.refs, map(epoch_of, left))
+    return len(free)
 
 
 async def delete_others(engine: Engine, epoch: int, kept: set[str]) -> int:

@@ -1,37 +1,30 @@
 """Full collection: it frees the commits that no ref reaches, and garbage of any age.
 
-Any published commit can be pinned by its id, so an unreachable one is first *condemned*, which stops that. Once
-the operations that began earlier are fenced off, a second mark starts from all that can still be named.
-Any part can be named by the hash of a payload, so parts go the same way.
+Any published commit can be pinned by its id, so one that the `tally` finds unheld is first *condemned*, which stops
+that. Once the operations that began earlier are fenced off, a second look spares whatever is held by all that can
+still be named. Any part can be named by the hash of a payload, so parts go the same way.
 """
 
 import asyncio
+import logging
+import math
 import time
 from contextlib import suppress
 from datetime import datetime
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import (
-    deletion,
-    epochs,
-    holds,
-    keys,
-    ledger,
-    logparts,
-    mark,
-    parts,
-    replaced,
-    sparing,
-    survivors,
-)
+from hedgerow.collect import deletion, epochs, holds, keys, logparts, mark, parts, replaced, sparing, untidy
 from hedgerow.collect.archive import move_packs
-from hedgerow.collect.ledger import Names
+from hedgerow.collect.counts import Counts, Miscounted
 from hedgerow.collect.retries import with_retries
-from hedgerow.collect.sweep import Swept, sweep
+from hedgerow.collect.sweep import Swept, delete_retired, sweep
+from hedgerow.collect.tally import Garbage, Tally, gone
+from hedgerow.collect.tidying import Tidier
 from hedgerow.collect.tracing import Tracer
 from hedgerow.engine.coordination.lease import Lease, has_lapsed
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.published import read_op
 from hedgerow.format.records import decode, encode
@@ -49,10 +42,14 @@ UNDECIDED = b"undecided"
 _PART = b"part"
 """The value under which a part is condemned."""
 _PACKS_A_READ = BULK_KEYS
+_PACKS_A_TURN = 500_000
+"""More garbage than this is freed in several turns, so that it fits in memory."""
 _REST_RATIO = 20
 _USUAL_PACKS_A_BRANCH = 10
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02
+
+logger = logging.getLogger(__name__)
 
 
 async def collect_if_due(engine: Engine) -> None:
@@ -127,8 +124,7 @@ class _Collection:
         self._refs = self._engine.refs
         self._guard = guard
         self._tracer = Tracer(self._engine, engine)
-        self._mark = mark.Mark(self._tracer.read)
-        self._freed = 0
+        self._freed = self._packs = self._segments = 0
 
     async def run(self, withdraw: bool) -> Collected:
         """With `withdraw`, the packs that an earlier collection condemned are spared first, since ours may be slow."""
@@ -136,40 +132,61 @@ class _Collection:
             alive.hold(0)
             if withdraw:
                 await self._withdraw()
-            with using_reserve():
-                return await self._collect()
+            counts = await Counts.load(self._engine)
+            try:
+                with using_reserve():
+                    return await self._collect(counts)
+            except Miscounted as error:
+                await keys.swap(self._refs, self._guard, {keys.COUNTS: None})
+                logger.warning("the full collection starts again, and reads all history: %s", error)
+                raise (Unavailable(str(error)) if counts.is_new else keys.Overtaken) from error
 
     async def _withdraw(self) -> None:
         async for page in keys.pages(self._refs, records.CONDEMNED):
             await keys.delete_paced(self._refs, (key for key, _ in page), self._guard)
             await self._enter(UNDECIDED)
 
-    async def _collect(self) -> Collected:
+    async def _collect(self, counts: Counts) -> Collected:
         began = asyncio.get_running_loop().time()
         await holds.release_lapsed(self._refs)
         await keys.swap(self._refs, self._guard, {keys.WITHHELD: None})
-        start = await epochs.open_next(self._refs)
-        await self._sweep_before(start)
-        await move_packs(self._engine, start.epoch)
-        oldest_upload = await parts.oldest_upload(self._refs, start.epoch)
-        await self._mark.walk(await mark.heads(self._engine))
-        await self._condemn(start.epoch)
-        await self._condemn_parts(oldest_upload)
-        await self._mark_again(start.epoch)
-        packs = await self._decide()
-        await survivors.record(self._engine, self._mark.packs, start.epoch)
-        await sparing.forget_ended(self._engine)
-        missed = misses(self._objects)
-        segments = await self._delete(start.epoch)
+        last, _ = await keys.load(self._refs, keys.FULL_REPORT, Collected())
+        missed, start = misses(self._objects), await epochs.open_next(self._refs)
+        if counts.is_new:  # Nothing says what earlier collections have left.
+            await untidy.note(self._refs, range(1, start.epoch))
+        tally = Tally(self._engine, self._tracer, counts, lambda: self._guard)
+        while not await self._free(tally, start):
+            await self._enter(UNDECIDED)
+            start = await epochs.open_next(self._refs)
+        await (tidier := Tidier(self._engine, tally)).run(range(max(1, last.epoch), start.epoch))
         unfreed = None if misses(self._objects) == missed else b""
         async for page in keys.pages(self._refs, records.UNHELD):
             await keys.write_in_lanes(self._refs, ((k, None) for k, e in page if e.revision < start.revision))
         seconds = asyncio.get_running_loop().time() - began
         (withheld,) = await self._refs.get(keys.WITHHELD)
-        report = Collected(self._freed, packs, segments, seconds, time.time(), start.epoch, bool(withheld))
+        freed = self._freed + tidier.freed, self._packs, self._segments
+        report = Collected(*freed, seconds, time.time(), start.epoch, bool(withheld))
         ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
         await keys.swap(self._refs, self._guard, ending | {keys.UNFREED: unfreed})
         return report
+
+    async def _free(self, tally: Tally, start: Fence) -> bool:
+        """Free garbage from before this epoch. Returns whether that was all."""
+        await self._sweep_before(start)
+        await move_packs(self._engine, start.epoch)
+        is_all = await self._condemn(tally, start.epoch)
+        garbage = await self._look_again(tally, start.epoch)
+        await self._decide(garbage)
+        await sparing.forget_ended(self._engine)
+        names = sorted({*garbage.packs, *garbage.segments.values()})
+        async with untidy.meanwhile(self._refs, names):
+            await tally.release(garbage)
+            await logparts.erase(self._engine, sorted(garbage.segments))
+            await replaced.make_room(self._engine, self._objects)
+            self._freed += await deletion.delete(self._engine, names)
+        self._freed += await delete_retired(self._engine, start.epoch)
+        self._segments += len(garbage.segments)
+        return is_all
 
     async def _sweep_before(self, fence: Fence) -> None:
         """Close and sweep every earlier epoch. On a busy store, quick operations get a moment to finish."""
@@ -183,30 +200,45 @@ class _Collection:
             with suppress(keys.Overtaken):
                 self._freed += await sweep(self._engine)
 
-    async def _condemn(self, before: int) -> None:
-        """Ledgers list the packs, since a listing of the objects would leave out those on absent nodes."""
-        searched = await survivors.epochs_to_search(self._engine, self._mark.packs, before)
-        async for published in ledger.read(self._engine, searched):
-            unmarked = sorted(published.packs() - self._mark.packs.of(published.epoch))
-            await self._condemn_unless_gone(unmarked, b"")
+    async def _condemn(self, tally: Tally, before: int) -> bool:
+        """Returns whether it came to the end of the garbage."""
+        oldest_upload = await parts.oldest_upload(self._refs, before)
 
-    async def _condemn_parts(self, before: int) -> None:
-        unnamed = await parts.unnamed(self._engine, self._mark)
-        await self._condemn_unless_gone(sorted(name for name in unnamed if epoch_of(name) < before), _PART)
+        async def old(names: list[str], are_parts: bool) -> list[str]:
+            return [name for name in names if epoch_of(name) < (oldest_upload if are_parts else before)]
+
+        heads = await mark.heads(self._engine)
+        await tally.count(before, heads)
+        self._tracer.forget()
+        garbage = await tally.garbage(heads, before, old, _PACKS_A_TURN)
+        await self._condemn_unless_gone(sorted(garbage.packs), b"")
+        await self._condemn_unless_gone(sorted(garbage.parts), _PART)
+        return len(garbage.packs) < _PACKS_A_TURN
 
     async def _condemn_unless_gone(self, names: list[str], kind: bytes) -> None:
         async def condemn(batch: list[str]) -> None:
-            gone = await self._engine.read_settled([records.GONE + name for name in batch])
-            condemned = (name for name, note in zip(batch, gone, strict=True) if note is None)
-            await keys.write_paced(
-                self._refs, ((records.CONDEMNED + name, kind) for name in condemned), self._guard
-            )
+            ended = await gone(self._engine, batch)
+            condemned = ((records.CONDEMNED + name, kind) for name in batch if name not in ended)
+            await keys.write_paced(self._refs, condemned, self._guard)
 
         batches = (names[at : at + _PACKS_A_READ] for at in range(0, len(names), _PACKS_A_READ))
         await map_limited(condemn, batches, keys.LANES)
 
-    async def _mark_again(self, since: int) -> None:
-        """Mark from every pack that is too new to be condemned, and from every head that a ref has had since then.
+    async def _look_again(self, tally: Tally, before: int) -> Garbage:
+        """Only what is condemned or gone may go. So every other pack holds what it links to, as the refs do."""
+
+        async def doomed(names: list[str], _: bool) -> set[str]:
+            others = [name for name in names if name not in condemned and epoch_of(name) < before]
+            return condemned.intersection(names) | await gone(self._engine, others)
+
+        condemned = set(await keys.suffixes(self._refs, records.CONDEMNED))
+        fence, heads = await self._fence_off()
+        await tally.count(fence.epoch, heads)
+        self._tracer.forget()
+        return await tally.garbage(heads, before, doomed, math.inf)
+
+    async def _fence_off(self) -> tuple[Fence, set[str]]:
+        """Close all epochs but a new one. Returns that, and every head that a ref has had since it opened.
 
         A head that the scan of the refs misses was moved or deleted meanwhile, which left an op record.
         """
@@ -220,72 +252,20 @@ class _Collection:
                     named = (read_op(e.value)[0] for _, e in page if e.revision > fence.revision)
                     heads.update(filter(None, named))
                 if (await self._refs.get(*fence.guard()))[0]:
-                    break  # The epoch is still open, so none of those records had left for the archive.
-        self._tracer.forget()
-        await self._mark.walk(heads)
-        async for published in ledger.read(self._engine, range(since, fence.epoch)):
-            await self._mark.walk(published.packs())
+                    return fence, heads  # The epoch is still open, so none of those records was archived.
 
-    async def _decide(self) -> int:
+    async def _decide(self, garbage: Garbage) -> None:
         """Spare each condemned pack or part, or record it as gone. Those of a crashed collection are among them."""
-        unnamed = await parts.unnamed(self._engine, self._mark)
         await self._enter(b"")
-        count, epoch, marked = 0, 0, set[str]()
         async for page in keys.pages(self._refs, records.CONDEMNED):
-            gone = []
-            for key, entry in page:
-                name = key.removeprefix(records.CONDEMNED)
-                if epoch_of(name) != epoch:
-                    epoch, marked = epoch_of(name), self._mark.packs.of(epoch_of(name))
-                if name in unnamed if entry.value == _PART else name not in marked:
-                    gone.append((records.GONE + name, b""))
-                    count += entry.value != _PART
-            await keys.write_in_lanes(self._refs, gone, self._guard)
+            names = [key.removeprefix(records.CONDEMNED) for key, _ in page]
+            ended = [name for name in names if name in garbage.packs or name in garbage.parts]
+            self._packs += len(garbage.packs.intersection(ended))
+            await keys.write_in_lanes(self._refs, ((records.GONE + name, b"") for name in ended), self._guard)
             await keys.write_in_lanes(self._refs, ((key, None) for key, _ in page), self._guard)
         # Without this, a rival could have spared our condemned packs before we read them.
         await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
-        return count
 
     async def _enter(self, stage: bytes) -> None:
         """The new revision stops any late write that would condemn or spare a pack."""
         self._guard = {keys.FULL: await keys.swap(self._refs, self._guard, {keys.FULL: stage})}
-
-    async def _delete(self, before: int) -> int:
-        """Erase the entries of unmarked segments, and then delete every unmarked object of the swept epochs."""
-        engine, kept, dead = self._engine, Names(), []
-        unnamed: dict[int, str] = {}
-        async for number, segment in logparts.entries(engine, 1):
-            if segment and epoch_of(segment.object) < before:
-                if self._mark.holds(number, segment):
-                    kept.add(segment.object)
-                elif segment.producer == records.PART_PRODUCER:
-                    unnamed[number] = segment.object
-                else:
-                    dead.append(number)
-        gone = await engine.read_settled([records.GONE + name for name in unnamed.values()])
-        for (number, name), note in zip(unnamed.items(), gone, strict=True):
-            if note is None:  # A write may name it at any moment.
-                kept.add(name)
-            else:
-                dead.append(number)
-        await logparts.erase(engine, sorted(dead))
-        await replaced.make_room(engine, self._objects)
-        swept, _ = await keys.load(self._refs, keys.SWEPT, Swept())
-        async for name in mark.upkeep(engine, swept.epoch):
-            kept.add(name)
-
-        async def free(epoch: int) -> int:
-            if epoch >= before:
-                return await self._delete_unopened(epoch)
-            return await deletion.delete_others(engine, epoch, kept.of(epoch) | self._mark.packs.of(epoch))
-
-        self._freed += sum(await map_limited(free, await engine.objects.epochs(), keys.LANES))
-        return len(dead)
-
-    async def _delete_unopened(self, epoch: int) -> int:
-        """What lies in an epoch that has yet to open was left by a history that an operator gave up."""
-        if epoch <= (await epochs.current(self._refs)).epoch:
-            return 0
-        names = await self._engine.objects.names(epoch)
-        is_unopened = epoch > (await epochs.current(self._refs)).epoch
-        return await deletion.delete(self._engine, names) if is_unopened else 0

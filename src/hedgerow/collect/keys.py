@@ -7,7 +7,7 @@ from typing import TypeAlias, TypeVar
 
 from hedgerow.engine.operations.directory import Listing
 from hedgerow.format.records import decode
-from hedgerow.storage.refs import BULK_KEYS, Entry, Refs, bytes_in, prefix_end
+from hedgerow.storage.refs import BULK_KEYS, Entry, Guard, Refs, bytes_in, prefix_end
 from hedgerow.util.tasks import abandon, map_limited, spawn
 
 T = TypeVar("T")
@@ -25,6 +25,10 @@ FULL_LEASE = "collector/full-lease"
 FULL_REPORT = "collector/full-report"
 UNFREED = "collector/unfreed"
 """Empty. Some node missed the deletions of the last full collection."""
+COUNTS = "collector/counts"
+"""How many packs link to each pack and segment. It can be made again."""
+UNTIDY = "collector/untidy/"
+"""Each lists old epochs in which garbage may still lie."""
 HOLD = "collector/hold/"
 """An epoch. A backup is copying an instant of it, and rewrites this key meanwhile."""
 WITHHELD = "collector/withheld"
@@ -60,7 +64,7 @@ async def load(refs: Refs, key: str, default: T) -> tuple[T, int]:
     return (decode(entry.value, type=type(default)), entry.revision) if entry else (default, 0)
 
 
-async def swap(refs: Refs, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int:
+async def swap(refs: Refs, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int:
     if (revision := await refs.commit(guards, changes)) is None:
         raise Overtaken
     return revision

@@ -65,4 +65,8 @@ async def locate(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger |
 
 async def read(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger]:
     async for located in locate(engine, swept):
-        yield decode(await engine.objects.get(located), type=Ledger) if isinstance(located, str) else located
+        yield await load(engine, located)
+
+
+async def load(engine: Engine, located: Ledger | str) -> Ledger:
+    return decode(await engine.objects.get(located), type=Ledger) if isinstance(located, str) else located

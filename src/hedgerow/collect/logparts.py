@@ -5,8 +5,10 @@ goes only after the pieces in which it returns are there. Readers take the small
 """
 
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
+from itertools import groupby, islice
 
 from hedgerow.collect import epochs, keys, replaced, sparing
 from hedgerow.engine.core import Engine
@@ -28,21 +30,35 @@ _RETURNED_BYTES = 64 << 20
 """The most that one `erase` moves back into the refs."""
 
 
-async def entries(engine: Engine, first: int) -> AsyncIterator[tuple[int, Segment | None]]:
-    """The log from number `first`, at least as far as it reached at the start."""
-    end, _ = await keys.load(engine.refs, records.LOG_END, 0)
+async def entries(engine: Engine, first: int, last: int = 0) -> AsyncIterator[tuple[int, Segment | None]]:
+    """The log from number `first` to `last`, or else as far as it reached at the start."""
+    last = last or (await keys.load(engine.refs, records.LOG_END, 0))[0]
+    starts = range(first - first % _READ_ENTRIES, last + 1, _READ_ENTRIES)
+    spans = (range(max(first, start), min(start + _READ_ENTRIES, last + 1)) for start in starts)
+    while some := list(islice(spans, _READS_AT_ONCE)):
+        for found in await map_limited(partial(_read, engine), some):
+            for each in found:
+                yield each
 
-    async def read(start: int) -> list[Segment | None]:
-        found: list[Segment | None] = []
-        while len(found) < _READ_ENTRIES and start + len(found) <= end:
-            found += await engine.log.read(start + len(found), _READ_ENTRIES - len(found))
-        return found[:_READ_ENTRIES]
 
-    while first <= end:
-        for found in await map_limited(read, range(first, end + 1, _READ_ENTRIES)[:_READS_AT_ONCE]):
-            for entry in found:
-                yield first, entry
-                first += 1
+async def chosen(engine: Engine, numbers: Iterable[int]) -> AsyncIterator[tuple[int, Segment | None]]:
+    """These entries in order, past the cache, which may have some that are erased."""
+    wanted = set(numbers)
+    blocks = (list(its) for _, its in groupby(sorted(wanted), lambda number: number // BLOCK))
+    while some := [range(its[0], its[-1] + 1) for its in islice(blocks, keys.LANES)]:
+        for found in await map_limited(partial(_read, engine), some):
+            for each in found:
+                if each[0] in wanted:
+                    yield each
+
+
+async def _read(engine: Engine, numbers: range) -> Iterable[tuple[int, Segment | None]]:
+    found: list[Segment | None] = []
+    while len(found) < len(numbers):
+        if not (more := await engine.log.read(numbers[len(found)], len(numbers) - len(found))):
+            raise Unavailable(f"the log ends before segment {numbers[len(found)]}")
+        found += more
+    return zip(numbers, found, strict=False)
 
 
 async def objects(engine: Engine) -> list[str]:

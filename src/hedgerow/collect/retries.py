@@ -5,6 +5,7 @@ from typing import Any
 
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
+from hedgerow.storage.copies import misses
 from hedgerow.storage.objects import Lost
 from hedgerow.util.tasks import retry
 
@@ -20,8 +21,11 @@ def with_retries(engine: Engine) -> Engine:
 
 
 class _Retrying:
-    def __init__(self, target: object) -> None:
+    def __init__(self, target: Any) -> None:
         self._target = target
+
+    def misses(self) -> int:
+        return misses(self._target)
 
     def __getattr__(self, name: str) -> Any:
         method = getattr(self._target, name)

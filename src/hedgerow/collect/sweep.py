@@ -60,7 +60,7 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
         freed += await deletion.delete_others(engine, epoch, published.names())
     notes = [name for name in await keys.suffixes(refs, keys.PUBLISHED) if epoch_of(name) <= swept.epoch]
     await keys.delete_paced(refs, (keys.PUBLISHED + name for name in notes))
-    return freed + await _delete_retired(engine)
+    return freed + await delete_retired(engine)
 
 
 async def was_left_out(engine: Engine, name: str) -> bool:
@@ -134,11 +134,16 @@ async def _mark_segments(
     return dead, starts
 
 
-async def _delete_retired(engine: Engine) -> int:
-    """Delete what was dropped before the oldest open epoch began, which gave its readers time to finish."""
+async def delete_retired(engine: Engine, before: int = 0) -> int:
+    """Delete what was dropped before the oldest open epoch began, which gave its readers time to finish.
+
+    The objects of the epochs `before` this one go without that wait.
+    """
     oldest = await epochs.oldest_open(engine.refs)
     retired = await keys.suffixes(engine.refs, records.RETIRED)
-    names = [name for name, entry in retired.items() if entry.revision < oldest.revision]
+    names = [
+        name for name, entry in retired.items() if entry.revision < oldest.revision or epoch_of(name) < before
+    ]
     freed = await deletion.delete(engine, names)
     await keys.delete_paced(engine.refs, (records.RETIRED + name for name in names))
     return freed

@@ -26,7 +26,7 @@ class Trace(NamedTuple):
 
 
 class Tracer:
-    """Reads packs for a `Mark`. It goes through all op records once for each epoch that has a lost one."""
+    """Reads packs for a `Tally`. It goes through all op records once for each epoch that has a lost one."""
 
     def __init__(self, engine: Engine, plain: Engine) -> None:
         self._engine = engine
@@ -38,12 +38,17 @@ class Tracer:
         """Before it is asked for packs that may be newer than the records that it has read."""
         self._epoch = None
 
-    async def read(self, name: str) -> Sequence[mark.Links]:
+    async def read(self, name: str) -> Sequence[mark.Links] | None:
+        """None if it is lost."""
         try:
             return await mark.read_commits(self._engine, name)
         except Unavailable as error:
             if not isinstance(error, Lost) and not await mark.is_lost(self._plain, name):
                 raise
+        return None
+
+    async def trace(self, name: str) -> Sequence[mark.Links]:
+        """All that a lost pack may link to."""
         if not (found := self._epoch) or found.number != epoch_of(name):
             found = self._epoch = await _Epoch.read(self._engine, epoch_of(name))
         return await found.trace(name)

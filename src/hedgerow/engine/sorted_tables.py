@@ -13,10 +13,13 @@ from hedgerow.storage.objects import Absent, Objects, object_name
 from hedgerow.util.tasks import Cache, map_limited
 
 Pairs: TypeAlias = list[tuple[str, bytes]]
+_Row: TypeAlias = tuple[str, bytes, str]
+"""A key of a node, its value, and its child if it has one."""
 
 LEAF_KEYS = 512
 FAN_OUT = 64
 _BYTES_PER_KEY = 100
+_NODES_AT_ONCE = 4
 
 
 class Node(msgspec.Struct, frozen=True, array_like=True):
@@ -54,7 +57,7 @@ class SortedTables:
     async def objects(self, root: str, skip_absent: bool = False) -> AsyncIterator[list[str]]:
         """The objects of a table, each after all those under it."""
         try:
-            node = await self._node(root)
+            node = await self.node(root)
         except Absent:
             if skip_absent:
                 return
@@ -68,7 +71,7 @@ class SortedTables:
         yield [root]
 
     async def _find(self, name: str, key: str) -> bytes | None:
-        node = await self._node(name)
+        node = await self.node(name)
         if (at := bisect_left(node.keys, key)) == len(node.keys):
             return None
         if not node.children:
@@ -78,7 +81,7 @@ class SortedTables:
         return await self._find(node.children[at], key)
 
     async def _leaves(self, name: str, start: str) -> AsyncIterator[Pairs]:
-        node = await self._node(name)
+        node = await self.node(name)
         at = bisect_left(node.keys, start)
         if not node.children and at < len(node.keys):
             yield list(zip(node.keys[at:], node.values[at:], strict=True))
@@ -86,7 +89,7 @@ class SortedTables:
             async for pairs in self._leaves(child, start):
                 yield pairs
 
-    async def _node(self, name: str) -> Node:
+    async def node(self, name: str) -> Node:
         async def fetch() -> tuple[Node, int]:
             data = zlib.decompress(await self._objects.get(name))
             node = decode(data, type=Node)
@@ -130,10 +133,64 @@ class TableWriter:
         parent.children.append(await self._store(node))
 
     async def _store(self, node: Node) -> str:
-        data = zlib.compress(encode(node), 1)
-        name = object_name(self._epoch, data)
-        await self._objects.put(name, data)
-        return name
+        return await _store(self._objects, self._epoch, node)
+
+
+class TableEditor:
+    """Makes a changed copy of a table. It shares the objects that hold no change, so they are of several epochs."""
+
+    def __init__(self, tables: SortedTables, objects: Objects, epoch: int) -> None:
+        self.stored: list[str] = []
+        self.replaced: list[str] = []
+        self._tables = tables
+        self._objects = objects
+        self._epoch = epoch
+
+    async def edit(self, root: str, changes: Pairs) -> str:
+        """The changes are sorted, and an empty value deletes. A table with no keys has an empty root."""
+        level = await self._edit(root, changes)
+        while len(level) > 1:
+            level = await self._store_level(level)
+        return level[0][2] if level else ""
+
+    async def _edit(self, name: str, changes: Pairs) -> list[_Row]:
+        """The nodes that take this one's place, as its parent lists them."""
+        node = await self._tables.node(name) if name else Node([], [])
+        self.replaced += [name] * bool(name)
+        if not node.children:
+            pairs = dict(zip(node.keys, node.values, strict=True)) | dict(changes)
+            return await self._store_level(
+                [(key, value, "") for key, value in sorted(pairs.items()) if value]
+            )
+        bounds = [0, *(bisect_right(changes, key, key=lambda pair: pair[0]) for key in node.keys[:-1]), None]
+
+        async def child(at: int) -> list[_Row]:
+            row, own = (
+                (node.keys[at], node.values[at], node.children[at]),
+                changes[bounds[at] : bounds[at + 1]],
+            )
+            return await self._edit(row[2], own) if own else [row]
+
+        edited = await map_limited(child, range(len(node.keys)), _NODES_AT_ONCE)
+        return await self._store_level([row for rows in edited for row in rows])
+
+    async def _store_level(self, rows: list[_Row]) -> list[_Row]:
+        is_leaf = not (rows and rows[0][2])
+        count = -(-len(rows) // (LEAF_KEYS if is_leaf else FAN_OUT))
+
+        async def store(at: int) -> _Row:
+            own = rows[at * len(rows) // count : (at + 1) * len(rows) // count]
+            node = Node([row[0] for row in own], [row[1] for row in own], [row[2] for row in own if row[2]])
+            self.stored.append(name := await _store(self._objects, self._epoch, node))
+            return node.keys[-1], b"".join(map(_fingerprint, node.keys)) if is_leaf else b"", name
+
+        return await map_limited(store, range(count), _NODES_AT_ONCE)
+
+
+async def _store(objects: Objects, epoch: int, node: Node) -> str:
+    data = zlib.compress(encode(node), 1)
+    await objects.put(name := object_name(epoch, data), data)
+    return name
 
 
 async def _runs(pairs: Pairs) -> AsyncIterator[Pairs]:

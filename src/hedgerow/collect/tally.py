@@ -1,0 +1,286 @@
+"""For each pack and segment, how many packs link to it. So a full collection reads only new packs, and garbage.
+
+A pack **links** to its commits' parents, the other packs that they keep, their segments, and the parts of those.
+It names them by their hashes, so links never change and make no cycle. A pack is **counted** once, when its epoch has
+been swept, and its links are taken off once, when it is gone. Then whatever no ref reaches has a count of 0, or is
+linked only from packs that no ref reaches. So all garbage is found from the few with 0, the **loose** ones.
+"""
+
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import NamedTuple, TypeAlias
+
+from hedgerow.collect import keys, ledger, logparts, untidy
+from hedgerow.collect.counts import Counts, Miscounted
+from hedgerow.collect.ledger import Ledger
+from hedgerow.collect.mark import Links
+from hedgerow.collect.tracing import Tracer
+from hedgerow.engine.core import Engine
+from hedgerow.format import pack, records
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import epoch_of, epoch_prefix, hash_of
+from hedgerow.util.tasks import Cache, map_limited
+
+# The keys of the counts. docs/reference/format.md describes them.
+_PACK, _SEGMENT = "p", "s"
+"""Their values are one less than the count, so that the usual count takes no room."""
+_LOOSE, _UNREAD, _LEDGER, _SPAN = "?", "u", "l", "e"
+_NEXT_EPOCH, _LAST_ENTRY = "!epoch", "!entry"
+
+_PACKS_A_SAVE = 200_000
+_PACKS_AT_ONCE = 4096
+_LEDGER_BYTES = 16 << 20
+
+Choice: TypeAlias = Callable[[list[str], bool], Awaitable[Collection[str]]]
+"""Given some packs that nothing holds, or parts if the flag is set, it says which may go."""
+
+
+class _Linked(NamedTuple):
+    packs: set[str]
+    segments: set[int]
+
+    @classmethod
+    def by(cls, name: str, commits: Iterable[Links]) -> "_Linked":
+        self = cls(set(), set())
+        for commit in commits:
+            self.packs.update(commit.packs, [pack.split(parent)[0] for parent in commit.parents])
+            self.segments.update(commit.segments)
+        self.packs.discard(name)
+        return self
+
+
+@dataclass
+class Garbage:
+    packs: set[str] = field(default_factory=set)
+    parts: set[str] = field(default_factory=set)
+    segments: dict[int, str] = field(default_factory=dict)
+    """The objects by their numbers, with those of the parts."""
+    dropped: Counter[str] = field(default_factory=Counter)
+    """The links of its packs."""
+    erased: list[int] = field(default_factory=list)
+    """Loose segments that went earlier."""
+    twins: list[int] = field(default_factory=list)
+    """Loose segments whose objects have other entries too, which are held. They go when the last of those does."""
+
+
+class Tally:
+    def __init__(
+        self, engine: Engine, tracer: Tracer, counts: Counts, guard: Callable[[], Mapping[str, int]]
+    ) -> None:
+        self.counts = counts
+        self._engine = engine
+        self._tracer = tracer
+        self._guard = guard
+        self._ledgers: Cache[bytes] = Cache(_LEDGER_BYTES)
+        self._unheld: dict[str, _Linked] = {}
+        """The links of the packs that have seemed to be garbage."""
+
+    async def count(self, before: int, heads: Collection[str]) -> None:
+        """Count the packs of the epochs before this one, which must be swept, and the log. It saves on its way."""
+        lost, changes = await self.counts.suffixes(_UNREAD), Counter[str]()
+        self.counts.update({_UNREAD + name: 0 for name in lost})
+        await self._count_links(lost, before, changes)
+        first, unsaved = max(1, *await self.counts.get([_NEXT_EPOCH])), 0
+        new_heads = {
+            e: set(its) for e, its in groupby(sorted(h for h in heads if epoch_of(h) >= first), epoch_of)
+        }
+        async for located in ledger.locate(self._engine, range(first, before)):
+            published = await ledger.load(self._engine, located)
+            packs = await self._count_epoch(published, new_heads.get(published.epoch, set()), before, changes)
+            self.counts.update({_NEXT_EPOCH: published.epoch + 1})
+            self.counts.update({_LEDGER + located: 1} if isinstance(located, str) else {})
+            if (unsaved := unsaved + 1 + packs) >= _PACKS_A_SAVE:
+                await self._add(changes)
+                await self.counts.save(self._guard)
+                unsaved, changes = 0, Counter()
+        await self._count_log((await keys.load(self._engine.refs, records.LOG_END, 0))[0], changes)
+        await self._add(changes)
+
+    async def garbage(
+        self, heads: Collection[str], before: int, choice: Choice, most_packs: float
+    ) -> Garbage:
+        """What is held neither by these packs, nor by one that may not go. It has no segment from `before` on."""
+        held, loose = set[str](), await self.counts.suffixes(_LOOSE)
+        untraced = set(unread := await self.counts.suffixes(_UNREAD))
+        await self._hold([_Linked(set(heads), set())], held)
+        while True:
+            garbage = await self._unheld_packs(loose, held, set(unread), choice, most_packs)
+            if not (staying := sorted(untraced - garbage.packs)):
+                break
+            untraced.difference_update(staying)
+            await self._hold([_Linked.by(name, await self._tracer.trace(name)) for name in staying], held)
+        segments = Counter(await self._segment_links(self._unheld[name] for name in garbage.packs))
+        garbage.dropped.update(segments)
+        free = await self._without_links({*segments, *_of_kind(_SEGMENT, loose)} - held, garbage)
+        await self._add_segments(garbage, [int(node[1:]) for node in free], before, choice)
+        return garbage
+
+    async def release(self, garbage: Garbage) -> None:
+        """Call it once the packs are gone, and before the segments are erased, whose entries have links."""
+        await self._add({node: -count for node, count in garbage.dropped.items()})
+        ended = [*(_PACK + name for name in garbage.packs), *map(_segment, garbage.erased)]
+        self.counts.update(dict.fromkeys(ended, 0))
+        self.counts.update({_LOOSE + node: 0 for node in (*ended, *map(_segment, garbage.twins))})
+        unread = garbage.packs.intersection(await self.counts.suffixes(_UNREAD))
+        self.counts.update({_UNREAD + name: 0 for name in unread})
+        self._unheld.clear()
+        await self.counts.save(self._guard)
+
+    async def spans(self, epochs: Iterable[int]) -> list[range]:
+        """Stretches of the log that have all the entries of these epochs, which must be counted. None overlap."""
+        bounds = await self.counts.get([key for epoch in epochs for key in _span_keys(epoch)])
+        spans: list[range] = []
+        for first, last in sorted(filter(any, zip(bounds[::2], bounds[1::2], strict=True))):
+            joined = spans.pop() if spans and first <= spans[-1].stop else range(first, first)
+            spans.append(range(joined.start, max(joined.stop, last + 1)))
+        return spans
+
+    async def knows(self, names: Sequence[str]) -> set[str]:
+        """Those that hold a ledger, or are packs with a link, whether or not a ledger lists them."""
+        ledgers, packs = [await self.counts.get([kind + name for name in names]) for kind in (_LEDGER, _PACK)]
+        return {name for name, *found in zip(names, ledgers, packs, strict=True) if max(found) > 0}
+
+    async def _count_epoch(
+        self, published: Ledger, heads: set[str], before: int, changes: Counter[str]
+    ) -> int:
+        self._ledgers.put(published.epoch, published.pack_hashes, len(published.pack_hashes) + 100)
+        listed = published.packs()
+        packs, unlisted = sorted(listed - await gone(self._engine, listed)), sorted(heads - listed)
+        if len(packs) < len(listed) and not self.counts.is_new:  # A collection died before it saved.
+            await untidy.note(self._engine.refs, [published.epoch])
+        changes.subtract(_PACK + name for name in packs)
+        changes.update(_PACK + name for name in unlisted)
+        await self._count_links(packs + unlisted, before, changes)
+        return len(packs)
+
+    async def _count_links(self, names: list[str], before: int, changes: Counter[str]) -> None:
+        """A pack whose op record an earlier release lost is in no ledger. It is counted when met, and stays."""
+        waiting, met = list(names), set(names)
+        while batch := waiting[-_PACKS_AT_ONCE:]:
+            del waiting[-_PACKS_AT_ONCE:]
+            found = await self._read(batch)
+            self.counts.update({_UNREAD + name: 1 for name in batch if name not in found})
+            packs = [name for linked in found.values() for name in linked.packs]
+            segments = await self._segment_links(found.values())
+            changes.update([*(_PACK + name for name in packs), *segments])
+            await self._count_log(int(max(segments)[1:]) if segments else 0, changes)
+            others = sorted(name for name in set(packs) - met if epoch_of(name) < before)
+            met.update(others)
+            waiting += [name for name in others if hash_of(name) not in await self._listed(epoch_of(name))]
+
+    async def _listed(self, epoch: int) -> bytes:
+        async def read() -> tuple[bytes, int]:
+            hashes = (await anext(ledger.read(self._engine, [epoch]))).pack_hashes
+            return hashes, len(hashes) + 100
+
+        return await self._ledgers.load(epoch, read)
+
+    async def _count_log(self, last: int, changes: Counter[str]) -> None:
+        (counted,), bounds = await self.counts.get([_LAST_ENTRY]), dict[int, list[int]]()
+        if last <= counted:
+            return
+        async for number, segment in logparts.entries(self._engine, counted + 1, last):
+            if segment:
+                bounds.setdefault(epoch_of(segment.object), [number, number])[1] = number
+                changes[_segment(number)] -= segment.producer != records.ARCHIVE_PRODUCER
+        for epoch, (first, end) in bounds.items():
+            earlier, _ = await self.counts.get(span := _span_keys(epoch))
+            self.counts.update(dict(zip(span, (earlier or first, end), strict=True)))
+        self.counts.update({_LAST_ENTRY: last})
+
+    async def _add(self, changes: Mapping[str, int]) -> None:
+        nodes = [node for node, change in changes.items() if change]
+        for node, old in zip(nodes, await self.counts.get(nodes), strict=True):
+            self.counts.update({node: (new := old + changes[node])})
+            if min(old, new) < 0:
+                self.counts.update({_LOOSE + node: int(new < 0)})
+
+    async def _read(self, names: Sequence[str]) -> dict[str, _Linked]:
+        """It leaves out those that are lost."""
+
+        async def read(name: str) -> _Linked | None:
+            commits = await self._tracer.read(name)
+            return None if commits is None else _Linked.by(name, commits)
+
+        return {name: it for name, it in zip(names, await map_limited(read, names), strict=True) if it}
+
+    async def _segment_links(self, packs: Iterable[_Linked]) -> list[str]:
+        numbers = [number for linked in packs for number in linked.segments]
+        parts = {number: it.parts async for number, it in logparts.chosen(self._engine, numbers) if it}
+        return [_segment(each) for number in numbers for each in (number, *parts.get(number, ()))]
+
+    async def _hold(self, wave: list[_Linked], held: set[str]) -> None:
+        """Add what these link to, and go on through the packs that are too new to be counted."""
+        (counted,), met = await self.counts.get([_NEXT_EPOCH]), list[_Linked]()
+        while wave:
+            met += wave
+            packs = {name for linked in wave for name in linked.packs if _PACK + name not in held}
+            held.update(_PACK + name for name in packs)
+            found = await self._read(new := sorted(name for name in packs if epoch_of(name) >= counted))
+            wave = [found.get(name) or _Linked.by(name, await self._tracer.trace(name)) for name in new]
+        held.update(await self._segment_links(met))
+
+    async def _unheld_packs(
+        self, loose: list[str], held: set[str], unread: set[str], choice: Choice, most: float
+    ) -> Garbage:
+        garbage, suspects = Garbage(), _of_kind(_PACK, loose)
+        while len(garbage.packs) < most and (
+            free := await self._without_links(set(suspects) - held, garbage)
+        ):
+            names = sorted(await choice([node[1:] for node in free], False))
+            self._unheld |= {name: _Linked.by(name, ()) for name in unread.intersection(names)}
+            self._unheld |= await self._read([name for name in names if name not in self._unheld])
+            if lost := [name for name in names if name not in self._unheld]:
+                raise Miscounted(f"the pack {lost[0]} was lost after its links were counted")
+            suspects = [_PACK + other for name in names for other in self._unheld[name].packs]
+            garbage.packs.update(names)
+            garbage.dropped.update(suspects)
+        return garbage
+
+    async def _without_links(self, nodes: Iterable[str], garbage: Garbage) -> list[str]:
+        """Those to which only the garbage links."""
+        stored = zip(ordered := sorted(nodes), await self.counts.get(ordered), strict=True)
+        left = {node: 1 + value - garbage.dropped[node] for node, value in stored}
+        if min(left.values(), default=0) < 0:
+            raise Miscounted(f"more packs link to {min(left, key=left.__getitem__)} than were counted")
+        return [node for node, count in left.items() if not count]
+
+    async def _add_segments(self, garbage: Garbage, free: list[int], before: int, choice: Choice) -> None:
+        """An append that was repeated makes two entries. An object goes only with all of its own."""
+        found: dict[int, Segment] = {}
+        async for number, segment in logparts.chosen(self._engine, free):
+            if segment is None:
+                garbage.erased.append(number)
+            elif epoch_of(segment.object) < before:
+                found[number] = segment
+        names, shared = {it.object for it in found.values()}, set[str]()
+        for span in await self.spans(set(map(epoch_of, names))):
+            async for number, segment in logparts.entries(self._engine, span.start, span[-1]):
+                if segment and segment.object in names and number not in found:
+                    shared.add(segment.object)
+        parts = {it.object for it in found.values() if it.producer == records.PART_PRODUCER} - shared
+        garbage.parts = set(await choice(sorted(parts), True))
+        garbage.twins = [number for number, it in found.items() if it.object in shared]
+        staying = shared | (parts - garbage.parts)
+        garbage.segments = {number: it.object for number, it in found.items() if it.object not in staying}
+
+
+async def gone(engine: Engine, names: Iterable[str]) -> set[str]:
+    """Those of these packs and parts that have been collected."""
+    ordered = sorted(names)
+    notes = await engine.read_settled([records.GONE + name for name in ordered])
+    return {name for name, note in zip(ordered, notes, strict=True) if note is not None}
+
+
+def _segment(number: int) -> str:
+    return f"{_SEGMENT}{number:012d}"
+
+
+def _span_keys(epoch: int) -> list[str]:
+    return [_SPAN + epoch_prefix(epoch) + end for end in "<>"]
+
+
+def _of_kind(kind: str, nodes: Iterable[str]) -> list[str]:
+    return [node for node in nodes if node.startswith(kind)]

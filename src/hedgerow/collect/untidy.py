@@ -1,0 +1,34 @@
+"""Notes of the old epochs in which garbage may still lie. A full collection lists no others."""
+
+import os
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
+
+from xxhash import xxh3_64_hexdigest
+
+from hedgerow.collect import keys
+from hedgerow.format.records import encode
+from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.refs import Refs
+
+_EPOCHS_A_NOTE = 256
+
+
+async def note(refs: Refs, epochs: Iterable[int]) -> None:
+    """A note that is repeated takes no more room."""
+    await keys.write_paced(refs, _notes(epochs, "").items())
+
+
+@asynccontextmanager
+async def meanwhile(refs: Refs, names: Iterable[str]) -> AsyncIterator[None]:
+    """For work that stops naming these objects, and then deletes them. Its notes stay if it fails or crashes."""
+    notes = _notes(map(epoch_of, names), os.urandom(8).hex())
+    await keys.write_paced(refs, notes.items())
+    yield
+    await keys.delete_paced(refs, notes)
+
+
+def _notes(epochs: Iterable[int], owner: str) -> dict[str, bytes]:
+    ordered = sorted(set(epochs))
+    values = (encode(ordered[at : at + _EPOCHS_A_NOTE]) for at in range(0, len(ordered), _EPOCHS_A_NOTE))
+    return {keys.UNTIDY + xxh3_64_hexdigest(value) + owner: value for value in values}
