@@ -167,7 +167,7 @@ async def restart(folder: Path, segments: int) -> None:
         f"restart: {time.perf_counter() - began - log.seconds:.2f} s, and {segments - saved} segments to fetch"
     )
     runs = [Run(path) for path in folder.glob(f"*{SUFFIX}")]
-    hot_bytes = sum(end - start for run in runs for start, end in run.hot_spans)
+    hot_bytes = sum(run.parts.ending - sum(end - start for start, end in entries_of(run)) for run in runs)
     print(f"{len(runs)} files, of which every probe reads {hot_bytes / bytes_in(folder):.0%}")
     seconds, reads = defaultdict(list), defaultdict(list)
     for _ in range(5):
@@ -181,20 +181,27 @@ async def restart(folder: Path, segments: int) -> None:
         print(f"from the disk, {name}: {np.median(each) * 1e3:.1f} ms, {np.median(reads[name]):.0f} pages")
 
 
-def evict(runs: list[Run]) -> None:
-    """Drop from memory all but the spans that every probe reads."""
+def entries_of(run: Run) -> list[tuple[int, int]]:
+    return [(run.parts.id_entries, run.parts.spilled_tags), (run.parts.value_entries, run.parts.coverage)]
+
+
+def unmap_pages() -> None:
     lines = (
         line.split() for line in Path("/proc/self/maps").read_text().splitlines() if line.endswith(SUFFIX)
     )
     for span, *_ in lines:
         start, end = (int(each, 16) for each in span.split("-"))
         ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+
+
+def evict(runs: list[Run]) -> None:
+    """Drop from memory all but the spans that every probe reads."""
+    unmap_pages()
     for run in runs:
         with run.path.open("rb") as file:
             os.fdatasync(file.fileno())
-            (_, start), (end, last) = run.hot_spans
-            os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
-            os.posix_fadvise(file.fileno(), last, 0, os.POSIX_FADV_DONTNEED)
+            for start, end in entries_of(run):
+                os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
 
 
 def sync_beside(path: Path, stop: Connection) -> None:

@@ -33,13 +33,13 @@ def short_stretches(monkeypatch, small):  # noqa: F811
 @pytest.mark.parametrize("read_first", [0, 10], ids=["never read", "merged away"])
 @pytest.mark.parametrize("collected", [[1], [5, 6, 7, 8, 9], [10]], ids=str)
 def test_segments_that_come_back_from_a_collection_are_indexed(tmp_path, collected, read_first):
-    log = filled(ModelLog(0), 30)
+    log = filled(ModelLog(0), 10)
 
     async def main():
         index = Shard(tmp_path, log)
         await log.check(index, read_first)
         log.gone.update(collected)
-        await log.check(index, 30)
+        await filled(log, 20).check(index, 30)
         await settled()
         assert sum(each.size for each in saved(tmp_path)) == 20 * (30 - len(collected))
         log.gone.clear()

@@ -152,7 +152,7 @@ def test_damage_is_noticed_or_changes_nothing(tmp_path, seed):
     (tmp_path / "merged").mkdir()
     for _ in range(60):
         path.write_bytes(whole)
-        mapped, at = Run(path), int(rng.integers(rng.choice([320, *[len(whole)] * 9])))
+        mapped, at = Run(path), int(rng.integers(rng.choice([448, *[len(whole)] * 9])))
         length = min(int(rng.choice([8, 64, 4096])), len(whole) - at)
         flipped = bytes([whole[at] ^ 1 << int(rng.integers(8))])
         harms = [flipped, flipped, bytes(length), b"\xff" * length, foreign[at : at + length], None]
@@ -179,7 +179,7 @@ def test_every_flipped_bit_of_a_header_or_roster_is_noticed(tmp_path):
     table.count_in(twin, table.insert(twin))
     path = write(tmp_path, [table]).path
     whole = path.read_bytes()
-    for at in (*range(312), *range(len(whole) - 56, len(whole))):
+    for at in (*range(448), *range(len(whole) - 56, len(whole))):
         with path.open("r+b", buffering=0) as file:
             os.pwrite(file.fileno(), bytes([whole[at] ^ 1 << at % 8]), at)
             with pytest.raises(Damaged):
@@ -212,7 +212,7 @@ def test_a_table_refuses_more_than_it_has_room_for():
 
 
 @pytest.mark.parametrize("scattered", [False, True])
-def test_a_claim_takes_14_bytes(tmp_path, scattered):
+def test_an_id_takes_14_bytes_and_a_lone_value_9(tmp_path, scattered):
     rng, table = np.random.default_rng(0), Memtable(1)
     for number in range(100):
         claims = np.zeros(10_000, CLAIM)
@@ -221,4 +221,4 @@ def test_a_claim_takes_14_bytes(tmp_path, scattered):
         if scattered:
             claims["key"], claims["detail"], _ = claim_addresses("p", np.arange(len(claims)) * 1001 + number)
         table.add(claims.tobytes(), not scattered)
-    assert write(tmp_path, [table]).path.stat().st_size < 14.1 * table.size
+    assert write(tmp_path, [table]).path.stat().st_size < (9 if scattered else 14.1) * table.size

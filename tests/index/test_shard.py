@@ -333,13 +333,15 @@ def test_overlapping_files_give_each_claim_once(tmp_path):
 
 def test_merges_leave_out_the_claims_of_collected_segments(tmp_path, small):
     log = ModelLog(0)
-    for _ in range(30):
+    for _ in range(10):
         log.append(20)
 
     async def main():
         index = Shard(tmp_path, log)
         await log.check(index, 10)
         log.gone.update(range(1, 11, 2))
+        for _ in range(20):
+            log.append(20)
         await log.check(index, 30)
         await settled()
         await log.check(index, 30)
@@ -397,7 +399,7 @@ def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, kept
 
 
 def test_a_backlog_of_runs_is_merged_from_its_start():
-    sizes = [1 << 20] * 900
+    sizes = [10 << 20] * 900
     while merged := sizes[due := cover.due_to_merge(sizes)]:
         sizes[due] = [sum(merged)]
     assert len(sizes) == 5

@@ -19,13 +19,19 @@ def add(
 ) -> list[tuple[int, bool]]:
     """Takes each one's packed claims, and `exact`. Gives how many were in its slots, and whether none had a match."""
 
-def open_run(
-    file: int, first: int, last: int, slots: int, /
-) -> tuple[object, int, int, list[tuple[int, int]]]:
-    """The run, how many claims it holds, where it ends in the file, and the spans that every probe reads."""
+def open_run(file: int, first: int, last: int, slots: int, /) -> tuple[object, int, int, tuple[int, ...]]:
+    """The run, how many claims of ids and of values it holds, and its `run.Parts`."""
 
-def new_guide(slots: int, claims_a_lane: int, /) -> object: ...
+def new_guide(slots: int, ids_a_lane: int, /) -> object: ...
 def fill_lane(guide: object, lane: int, run: object, /) -> None: ...
-def write(chain: tuple[Source, ...], dropped: bytes, seed: int, file: int, paced: bool, /) -> None: ...
+def write(
+    chain: tuple[Source, ...], slots: int, dropped: bytes, seed: int, file: int, paced: bool, /
+) -> None: ...
+def unite(runs: tuple[Source, ...], slots: int, low: int, high: int, seed: int, file: int, /) -> None:
+    """Writes a run of segments 0 to 0, which has only the coverage of these, from the word `low` to `high`."""
+
+def word(key: int, /) -> int:
+    """That of a value's key, plus its producer's seed."""
+
 def search(sources: tuple[Source, ...], searches: list[Any], /) -> list[bytes | None]:
     """See `chain.Search`."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from hedgerow.format.claims import I64, NO_SEGMENTS, U64, Claims
 from hedgerow.index import _native
-from hedgerow.index.run import Damaged, Extent, Run, ending
+from hedgerow.index.run import Damaged, Extent, Run, ending, new_seed
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Roster
@@ -64,6 +64,16 @@ def has_holders(chain: Chain) -> bool:
     )
 
 
+class Sieve(NamedTuple):
+    """A union of coverage, from one word to another."""
+
+    native: object
+    low: int
+    high: int
+    united: bytes
+    """A byte for each source, which is set if it need be searched only for the claims that meet the union."""
+
+
 class Search(NamedTuple):
     """Its answer is the query, detail and address of each match."""
 
@@ -78,6 +88,7 @@ class Search(NamedTuple):
     """Unless this is 0, it gives up, and answers None, at about this many matches for each cell."""
     left_out: memoryview = memoryview(b"")
     """A byte for each segment from 0, which is set if its matches are not wanted."""
+    sieve: Sieve | None = None
 
 
 class Sources:
@@ -87,8 +98,9 @@ class Sources:
         used: dict[Link, Slots] = {}
         for link, slots in links:
             used[link] = used.get(link, 0) | slots
-        self._pieces = [link.piece for link in used]
-        self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Memtable)]
+        self.pieces = [link.piece for link in used]
+        self.runs_with_values = [it for it in self.pieces if isinstance(it, Run) and it.value_count]
+        self._tables = [(at, piece) for at, piece in enumerate(self.pieces) if isinstance(piece, Memtable)]
         self._native = tuple(
             (piece.native, piece.first, _NO_END if piece is growing else piece.last, slots, floor)
             + (piece.lane if isinstance(piece, Run) else ())
@@ -97,7 +109,7 @@ class Sources:
 
     def lacking(self) -> dict[int, bool]:
         """The segments that were lost when they came by, and whether each claims ids."""
-        return {number: kind for piece in self._pieces for number, kind in piece.lacking.items()}
+        return {number: kind for piece in self.pieces for number, kind in piece.lacking.items()}
 
     def without_rivals_of(self, name: str, upto: int) -> int:
         """The position of a table that has no rival, up to this number, of the segment with this object, or -1."""
@@ -116,7 +128,7 @@ class Sources:
         try:
             return function(self._native, *args)
         except _native.Damaged as error:
-            damaged = self._pieces[int(str(error))]
+            damaged = self.pieces[int(str(error))]
             assert isinstance(damaged, Run)
             raise Damaged(damaged.path) from None
 
@@ -145,12 +157,12 @@ def write(
         collected = np.setdiff1d(collected, np.append(roster.without(collected).needed, needed))
         roster, dropped = roster.without(collected), np.bincount(collected - first).astype(bool).tobytes()
         checkpoints[collected - first] = 0
-    seed = int.from_bytes(os.urandom(8), "little")
+    seed = new_seed()
     scratch.unlink(missing_ok=True)  # ext4 writes a file out at once if it was truncated.
     try:
-        with scratch.open("xb") as file:
+        with scratch.open("x+b") as file:
             Sources((link, slots) for link in chain).call(
-                _native.write, dropped, seed, file.fileno(), durable
+                _native.write, slots, dropped, seed, file.fileno(), durable
             )
             file.seek(0, os.SEEK_END)
             file.write(ending(checkpoints, roster, seed))

@@ -21,8 +21,8 @@ FAN_IN = 4
 GUIDED_FAN_IN = 32
 MOST_SHARED_CLAIMS = 1 << 25
 """A larger merge is made a slot at a time, so that it needs little spare disk and memory."""
-MOST_RUN_CLAIMS = 200_000_000
-"""Places in a run's file have 32 bits."""
+MOST_RUN_CLAIMS = 2_000_000_000
+"""In one slot. A run counts them in 32 bits."""
 _LEAST_NEWS = 1 / 8
 """The share of a run that must be new for it to be copied. Until a shard is past a run, it can copy no later one."""
 

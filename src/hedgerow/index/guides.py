@@ -1,4 +1,4 @@
-"""Guides tell a probe which runs to look in, so that a lasting shard can leave many runs unmerged.
+"""Guides tell a probe for ids which runs to look in, so that a lasting shard can leave many runs unmerged.
 
 To merge is to write each claim to the disk again. A guide is only in memory. `native/guide.c` gives its layout.
 """
@@ -22,8 +22,8 @@ def guided_sizes() -> range:
 
 
 class Guide:
-    def __init__(self, slots: Slots, claims: int) -> None:
-        self.room = 1 << int(claims / _SLACK).bit_length()
+    def __init__(self, slots: Slots, ids: int) -> None:
+        self.room = 1 << int(ids / _SLACK).bit_length()
         self.used = 0
         self._native = _native.new_guide(slots, self.room)
 
@@ -45,18 +45,18 @@ class Guides:
     def assign(self, runs: Iterable[Run]) -> tuple[Guide, list[Run]] | None:
         """Choose some runs that are due to be added to a guide. Those of a guide that is outgrown move to a larger."""
         sizes = guided_sizes()
-        fit = [run for run in runs if run.size in sizes and run.slots == self._slots]
+        fit = [run for run in runs if run.id_count and run.size in sizes and run.slots == self._slots]
         fit.sort(key=lambda run: run.first)
         if not (chosen := [run for run in fit if run not in self._guides]):
             return None
         guide = next((self._guides[run] for run in reversed(fit) if run in self._guides), None)
-        if guide and guide.used < LANES and chosen[0].size <= guide.room * _SLACK:
+        if guide and guide.used < LANES and chosen[0].id_count <= guide.room * _SLACK:
             chosen = chosen[:1]
         else:
             if guide and guide.used < LANES:
                 chosen = [run for run in fit if self._guides.get(run, guide) is guide]
             if len(chosen := chosen[:LANES]) < _LEAST_RUNS:
                 return None
-            guide = Guide(self._slots, max(run.size for run in chosen))
+            guide = Guide(self._slots, max(run.id_count for run in chosen))
         self._guides.update(dict.fromkeys(chosen, guide))
         return guide, chosen

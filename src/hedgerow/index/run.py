@@ -14,9 +14,9 @@ from hedgerow.index.checkpoints import lacking
 from hedgerow.index.slots import Slots
 from hedgerow.index.twins import Roster
 
-SUFFIX = ".run4"
+SUFFIX = ".run5"
 """Each layout has its own."""
-OLD_SUFFIXES = ".run", ".run2", ".run3"
+OLD_SUFFIXES = ".run", ".run2", ".run3", ".run4"
 
 OLD_NAME = re.compile(
     rf"[0-9]+-[0-9a-f-]+({'|'.join(map(re.escape, OLD_SUFFIXES))})|[0-9]+-[0-9a-f]+\.anchor"
@@ -41,6 +41,17 @@ class Extent(NamedTuple):
         return f"{self.first}-{self.last}-{self.slots:08x}{SUFFIX}"
 
 
+class Parts(NamedTuple):
+    """Where each part of a run's file starts."""
+
+    tags: int
+    id_entries: int
+    spilled_tags: int
+    value_entries: int
+    coverage: int
+    ending: int
+
+
 class Run:
     """It holds every claim, in its slots, of the segments from `first` to `last`, but for twins and `lacking`."""
 
@@ -53,8 +64,9 @@ class Run:
                 opened = _native.open_run(file.fileno(), self.first, self.last, self.slots)
             except _native.Damaged:
                 raise Damaged(path) from None
-            self.native, self.size, end, self.hot_spans = opened
-            file.seek(end)
+            self.native, self.id_count, self.value_count, starts = opened
+            self.size, self.parts = self.id_count + self.value_count, Parts(*starts)
+            file.seek(self.parts.ending)
             rest, seed = file.readall(), _seed_of(file.fileno())
         size = 8 + 8 * int.from_bytes(rest[:8], "little")
         counted, encoded = rest[:size], rest[size:]
@@ -80,6 +92,10 @@ class Damaged(Exception):
     def __init__(self, path: Path) -> None:
         super().__init__(f"the index's file {path.name} is damaged")
         self.path = path
+
+
+def new_seed() -> int:
+    return int.from_bytes(os.urandom(8), "little")
 
 
 def _seed_of(file: int) -> int:

@@ -27,6 +27,7 @@ from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Arrival, Memtable
 from hedgerow.index.twins import Families, Signatures, signature
+from hedgerow.index.unions import Unions
 from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
 from hedgerow.storage.objects import Bytes
@@ -99,6 +100,7 @@ class Shard(Index):
         self._families = Families()
         self._signatures = Signatures()
         self._guides = Guides(slots)
+        self._unions = Unions(slots, is_lasting)
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
@@ -125,9 +127,17 @@ class Shard(Index):
 
         async def look(sources: Sources, families: Families) -> _Answers:
             searches = [
-                Search(*claims, sources.without_rivals_of(name, last), True, crowds.CROWD)
+                Search(
+                    *claims,
+                    sources.without_rivals_of(name, last),
+                    True,
+                    crowds.CROWD,
+                    sieve=self._unions.sieve(sources, claims),
+                )
                 for name, claims, last in written
             ]
+            if self._unions.are_due:
+                self._start(self._unite)
             searches += [Search(*claims, crowd=crowds.CROWD) for claims in probes]
             found = await self._workshop.search(sources, searches)
             lacking = self._lost(sources)
@@ -161,7 +171,7 @@ class Shard(Index):
         for path in self._files():
             self._unlink(path)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
-        self._spare = set()
+        self._spare, self._unions = set(), Unions(self._slots, self._is_lasting)
         self._on_rebuild()
 
     async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
@@ -169,7 +179,7 @@ class Shard(Index):
         return set(self._lost(self._cover.sources))
 
     async def warm(self) -> None:
-        """Read the files through, which fills the page cache far sooner than probes would."""
+        """Read the ids of the files through, which fills the page cache far sooner than probes would."""
 
         def read(path: Path, start: int, end: int) -> None:
             with suppress(OSError), path.open("rb", buffering=0) as file:
@@ -177,9 +187,11 @@ class Shard(Index):
                 while file.tell() < end and file.read(1 << 20):
                     pass
 
-        spans = [(path, *span) for path, each in self._runs.items() for span in each.hot_spans]
+        parts = {path: each.parts for path, each in self._runs.items()}
+        tags = [(path, it.tags, it.id_entries) for path, it in parts.items()]
+        tags += [(path, it.spilled_tags, it.value_entries) for path, it in parts.items()]
         # What every probe needs is read again last, in case the rest has pushed it out.
-        for span in (*spans, *((path, 0, 1 << 62) for path in self._runs), *spans):
+        for span in (*tags, *((path, it.id_entries, it.spilled_tags) for path, it in parts.items()), *tags):
             await asyncio.to_thread(read, *span)
 
     def offer(self) -> list[Extent] | None:
@@ -263,6 +275,7 @@ class Shard(Index):
             self._is_tied = True
             return
         began = monotonic()
+        self._unions.drop_idle()
         if len(self._cover.closed_tables()) >= _WAITING_TABLES:
             await self._start(self._save)
         first, slots, saved = self.position + 1, self._cover.lagging, monotonic()
@@ -405,6 +418,10 @@ class Shard(Index):
                 except Damaged as damage:
                     self._drop(damage)
                 self._arrange()
+
+    async def _unite(self) -> None:
+        while self._unions.are_due:
+            await self._unions.renew(self._runs.values())
 
     async def _collected_in(self, merge: Merge) -> I64:
         first, last = merge.runs[0].first, merge.runs[-1].last

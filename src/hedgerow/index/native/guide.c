@@ -1,4 +1,4 @@
-/* A guide: the Bloom filters of up to 16 runs, in memory, laid so that one cache line answers for all of them.
+/* A guide: the Bloom filters of the ids of up to 16 runs, in memory, laid so that one cache line answers for all of them.
  *
  * Each run has a *lane*, which is one bit of every cell. A claim sets its lane in four cells of its key's line. One thread
  * may fill a lane while others probe the rest. No lane is ever cleared.
@@ -8,9 +8,6 @@
 
 #define LINE_CELLS 32
 #define CLAIM_BITS 12 /* So about one query in 60 is sent to a run for nothing. */
-#define FEW_BITS 4    /* A query for more of a word's values goes to every run. */
-#define ID_TAG 65
-#define WHOLE_TAG 64 /* For several values. The tag of one is the number of its bit. */
 
 typedef u16 Line[LINE_CELLS];
 
@@ -21,10 +18,10 @@ struct Guide {
     u8 ranks[SLOTS];
 };
 
-Guide *guide_new(u32 slots, u64 claims) {
+Guide *guide_new(u32 slots, u64 ids) {
     Guide guide = {.slots = slots};
     if (!slots) return errno = EINVAL, NULL;
-    guide.slot_lines = claims / __builtin_popcount(slots) * CLAIM_BITS / LINE_CELLS + 1;
+    guide.slot_lines = ids / __builtin_popcount(slots) * CLAIM_BITS / LINE_CELLS + 1;
     guide.bytes = guide.slot_lines * __builtin_popcount(slots) * sizeof(Line);
     for (int slot = 0; slot < SLOTS; slot++) guide.ranks[slot] = __builtin_popcount(low_bits(slots, slot));
     Guide *made = malloc(sizeof guide);
@@ -46,22 +43,20 @@ static inline u16 *cells_of(const Guide *guide, u64 key) {
     return guide->lines[rank * guide->slot_lines + scaled(key << SLOT_BITS, guide->slot_lines)];
 }
 
-static inline u64 hash_of(u64 key, u64 tag) { return mix(key ^ (tag + 1) * 0xd6e8feb86659fd93, ODD); }
+static inline u64 hash_of(u64 key) { return mix(key ^ 0xd6e8feb86659fd93, ODD); }
 
-static inline u32 lanes_with(const u16 *cells, u64 key, u64 tag) {
+static inline u32 lanes_with(const u16 *cells, u64 key) {
     u32 lanes = -1;
-    for (u64 hash = hash_of(key, tag), i = 0; i < 4; i++, hash /= LINE_CELLS)
+    for (u64 hash = hash_of(key), i = 0; i < 4; i++, hash /= LINE_CELLS)
         lanes &= __atomic_load_n(cells + hash % LINE_CELLS, __ATOMIC_RELAXED);
     return lanes;
 }
 
-static void add_claims(Guide *guide, int lane, int kind, const Claim *claims, size_t count) {
+static void add_claims(Guide *guide, int lane, const Claim *claims, size_t count) {
     for (size_t i = 0; i < count; i++) {
         PREFETCH(i, count, cells_of(guide, claims[i].key));
-        u64 key = claims[i].key, detail = claims[i].detail;
-        u64 hash = hash_of(key, kind == IDS ? ID_TAG : is_one_bit(detail) ? __builtin_ctzll(detail) : WHOLE_TAG);
-        u16 *cells = cells_of(guide, key);
-        for (int n = 0; n < 4; n++, hash /= LINE_CELLS)
+        u16 *cells = cells_of(guide, claims[i].key);
+        for (u64 hash = hash_of(claims[i].key), n = 0; n < 4; n++, hash /= LINE_CELLS)
             __atomic_store_n(cells + hash % LINE_CELLS, cells[hash % LINE_CELLS] | 1 << lane, __ATOMIC_RELAXED);
     }
 }
@@ -69,15 +64,13 @@ static void add_claims(Guide *guide, int lane, int kind, const Claim *claims, si
 int guide_add(Guide *guide, int lane, const Run *run) {
     Writer reader = {0};
     int outcome = DONE;
-    for (int kind = 0; kind < KINDS; kind++) {
-        u64 bits = kind == IDS ? run->ids.chunk_bits : run->values.chunk_bits;
-        for (u64 chunk = 0; outcome == DONE && chunk < 1ULL << bits; chunk++) {
-            u64 low = chunk << (64 - bits);
-            if (!((guide->slots & run->header.contents.slots) >> slot_of(low) & 1)) continue;
-            reader.claims.used = 0;
-            outcome = (kind == IDS ? ids_gather : values_gather)(&reader, run, low, low + (UINT64_MAX >> bits));
-            if (outcome == DONE) add_claims(guide, lane, kind, (Claim *)reader.claims.bytes, reader.claims.used / sizeof(Claim));
-        }
+    u64 bits = run->ids.chunk_bits;
+    for (u64 chunk = 0; outcome == DONE && chunk < 1ULL << bits; chunk++) {
+        u64 low = chunk << (64 - bits);
+        if (!((guide->slots & run->header.contents.slots) >> slot_of(low) & 1)) continue;
+        reader.claims.used = 0;
+        outcome = ids_gather(&reader, run, low, low + (UINT64_MAX >> bits));
+        if (outcome == DONE) add_claims(guide, lane, (Claim *)reader.claims.bytes, reader.claims.used / sizeof(Claim));
     }
     free(reader.claims.bytes); free(reader.scratch[0].bytes); free(reader.scratch[1].bytes);
     return outcome;
@@ -88,12 +81,8 @@ void guide_route(const Guide *guide, const Queries *queries, u32 *places, size_t
     memset(counts, 0, LANES * sizeof *counts);
     for (size_t i = 0; i < count; i++) {
         PREFETCH(i, count, cells_of(guide, queries->first[i].key));
-        const Query *query = queries->first + i;
-        const u16 *cells = cells_of(guide, query->key);
-        u32 lanes = lanes_with(cells, query->key, queries->kind == IDS ? ID_TAG : WHOLE_TAG);
-        u64 bits = queries->kind == IDS ? 0 : query->detail;
-        for (int n = 0; bits && n < FEW_BITS; n++, bits &= bits - 1) lanes |= lanes_with(cells, query->key, __builtin_ctzll(bits));
-        for (lanes = low_bits(bits ? ~0U : lanes, LANES); lanes; lanes &= lanes - 1) {
+        u64 key = queries->first[i].key;
+        for (u32 lanes = lanes_with(cells_of(guide, key), key); lanes; lanes &= lanes - 1) {
             int lane = __builtin_ctz(lanes);
             places[lane * count + counts[lane]++] = i;
         }

@@ -30,9 +30,16 @@ typedef uint64_t u64;
 
 enum { VALUES, IDS, KINDS };
 
-/* Here a key is turned so that its slot is on top. Everything lies in the order of keys, and so by slot. */
+/* Here a key is turned so that its slot is on top. */
 static inline u64 turned(u64 key) { return key << (64 - SLOT_BITS) | key >> SLOT_BITS; }
 static inline u32 slot_of(u64 key) { return key >> (64 - SLOT_BITS); }
+
+/* The word of a value's key, counted from its producer's seed. It undoes `_scramble` of format/claims.py. */
+static inline u64 word_of(u64 key) {
+    u64 word = key << SLOT_BITS | slot_of(key);
+    for (int round = 0; round < 2; round++) word = (word ^ word >> 32) * 0xF1DE83E19937733D;
+    return word ^ word >> 32;
+}
 
 typedef struct { u64 key, detail, address; } Claim;
 typedef struct { u64 key, detail, position; } Query;
@@ -114,7 +121,14 @@ typedef struct {
     ptrdiff_t key_step, detail_step;
     size_t count;
     int kind, skipped; /* The position of a source that need not be searched, or -1. */
+    /* If there is a union, it has the coverage from word `low` to `high` of each source whose byte is set in `united`. */
+    Run *union_run;
+    u64 low, high;
+    const char *united;
 } Asked;
+
+/* sort.c */
+int sort_claims(Claim *claims, size_t count, Buffer *scratch);
 
 /* table.c */
 void *map_zeros(size_t bytes);
@@ -129,7 +143,7 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found);
 
 /* guide.c. `route` lists the places of the queries that each lane may have a match for. It gives each lane room for all. */
 #define LANES 16
-Guide *guide_new(u32 slots, u64 claims);
+Guide *guide_new(u32 slots, u64 ids);
 void guide_free(Guide *guide);
 u32 guide_slots(const Guide *guide);
 int guide_add(Guide *guide, int lane, const Run *run);
@@ -141,5 +155,13 @@ void run_close(Run *run);
 const Contents *contents_of(const Source *source);
 int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);
 
-/* write.c. `dropped` has a byte for each segment, which is set if its claims are to be left out. */
-int run_write(const Source *sources, int count, const Py_buffer *dropped, u64 seed, int file, int paced, int *culprit);
+/* write.c */
+typedef struct {
+    const Source *sources;
+    int count, *culprit;
+    u32 slots;
+    int has_entries; /* If not, it writes a union: no ids, and only the coverage of the words from `low` to `high`. */
+    u64 low, high;
+    Py_buffer dropped; /* A byte for each segment, which is set if its claims are to be left out. */
+} Inputs;
+int run_write(const Inputs *inputs, u64 seed, int file, int paced);

@@ -88,22 +88,22 @@ static PyObject *add(PyObject *self, PyObject *args) {
 
 static PyObject *open_run(PyObject *self, PyObject *args) {
     int file;
-    u64 first, last, claims = 0;
+    u64 first, last, ids = 0, values = 0;
     u32 slots;
     Run *run;
     if (!PyArg_ParseTuple(args, "iKKI", &file, &first, &last, &slots)) return NULL;
     int own = fcntl(file, F_DUPFD_CLOEXEC, 0);
     if (!succeeded(own < 0 ? FAILED : run_open(own, first, last, slots, &run), 0)) return close(own), NULL;
-    for (int slot = 0; slot < SLOTS; slot++) claims += (u64)run->header.contents.counts[IDS][slot] + run->header.contents.counts[VALUES][slot];
-    return Py_BuildValue("NKK[(KK)(KK)]", PyCapsule_New(run, RUN, free_run), claims, run->values.end, run->ids.tags_at,
-                         run->ids.entries_at, run->ids.spilled_at, run->values.packed_at);
+    for (int slot = 0; slot < SLOTS; slot++) ids += run->header.contents.counts[IDS][slot], values += run->header.contents.counts[VALUES][slot];
+    return Py_BuildValue("NKK(KKKKKK)", PyCapsule_New(run, RUN, free_run), ids, values, run->ids.tags_at, run->ids.entries_at,
+                         run->ids.spilled_at, run->values.entries_at, run->values.coverage_at, run->values.end);
 }
 
 static PyObject *new_guide(PyObject *self, PyObject *args) {
     u32 slots;
-    u64 claims;
-    if (!PyArg_ParseTuple(args, "IK", &slots, &claims)) return NULL;
-    Guide *guide = guide_new(slots, claims);
+    u64 ids;
+    if (!PyArg_ParseTuple(args, "IK", &slots, &ids)) return NULL;
+    Guide *guide = guide_new(slots, ids);
     return succeeded(guide ? DONE : FAILED, 0) ? PyCapsule_New(guide, GUIDE, free_guide) : NULL;
 }
 
@@ -119,23 +119,42 @@ static PyObject *fill_lane(PyObject *self, PyObject *args) {
     return succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *write_run(PyObject *self, PyObject *args) {
-    PyObject *chain, *result = NULL;
-    Py_buffer dropped;
-    u64 seed;
-    int file, paced, outcome, culprit = 0;
-    if (!PyArg_ParseTuple(args, "O!y*Kip", &PyTuple_Type, &chain, &dropped, &seed, &file, &paced)) return NULL;
-    int count = PyTuple_GET_SIZE(chain);
-    Source *sources = count ? parse_chain(chain) : (Source *)PyErr_Format(PyExc_ValueError, "nothing to write");
-    if (sources) {
-        Py_BEGIN_ALLOW_THREADS
-        outcome = run_write(sources, count, &dropped, seed, file, paced, &culprit);
-        Py_END_ALLOW_THREADS
-        if (succeeded(outcome, culprit)) result = Py_NewRef(Py_None);
-        PyMem_Free(sources);
-    }
-    PyBuffer_Release(&dropped);
+static PyObject *write_from(PyObject *chain, Inputs inputs, u64 seed, int file, int paced) {
+    int outcome, culprit = 0;
+    Source *sources = PyTuple_GET_SIZE(chain) ? parse_chain(chain) : (Source *)PyErr_Format(PyExc_ValueError, "nothing to write");
+    if (!sources) return NULL;
+    inputs.sources = sources; inputs.count = PyTuple_GET_SIZE(chain); inputs.culprit = &culprit;
+    Py_BEGIN_ALLOW_THREADS
+    outcome = run_write(&inputs, seed, file, paced);
+    Py_END_ALLOW_THREADS
+    PyObject *result = succeeded(outcome, culprit) ? Py_NewRef(Py_None) : NULL;
+    PyMem_Free(sources);
     return result;
+}
+
+static PyObject *write_run(PyObject *self, PyObject *args) {
+    PyObject *chain;
+    Inputs inputs = {.has_entries = 1, .high = UINT64_MAX};
+    u64 seed;
+    int file, paced;
+    if (!PyArg_ParseTuple(args, "O!Iy*Kip", &PyTuple_Type, &chain, &inputs.slots, &inputs.dropped, &seed, &file, &paced)) return NULL;
+    PyObject *result = write_from(chain, inputs, seed, file, paced);
+    PyBuffer_Release(&inputs.dropped);
+    return result;
+}
+
+static PyObject *unite(PyObject *self, PyObject *args) {
+    PyObject *runs;
+    Inputs inputs = {0};
+    u64 seed;
+    int file;
+    if (!PyArg_ParseTuple(args, "O!IKKKi", &PyTuple_Type, &runs, &inputs.slots, &inputs.low, &inputs.high, &seed, &file)) return NULL;
+    return write_from(runs, inputs, seed, file, 0);
+}
+
+static PyObject *word(PyObject *self, PyObject *args) {
+    u64 key;
+    return PyArg_ParseTuple(args, "K", &key) ? PyLong_FromUnsignedLongLong(word_of(turned(key))) : NULL;
 }
 
 #define SEEN_NUMBERS 4096
@@ -159,14 +178,19 @@ static int as_words(PyObject *array, Py_buffer *view) {
     return 0;
 }
 
-static int parse_search(PyObject *tuple, Search *it) {
+static int parse_search(PyObject *tuple, Py_ssize_t source_count, Search *it) {
     int exact, skipped;
-    if (!PyArg_ParseTuple(tuple, "O&O&pipKy*", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers,
-                          &it->crowd, &it->left_out))
+    PyObject *sieve;
+    Py_ssize_t flags;
+    Asked *asked = &it->asked;
+    if (!PyArg_ParseTuple(tuple, "O&O&pipKy*O", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers,
+                          &it->crowd, &it->left_out, &sieve))
         return 0;
-    it->asked = (Asked){it->keys.buf, it->details.buf, it->keys.strides[0], it->details.strides[0],
-                        Py_MIN(it->keys.shape[0], it->details.shape[0]), exact ? IDS : VALUES, skipped};
-    return 1;
+    *asked = (Asked){it->keys.buf, it->details.buf, it->keys.strides[0], it->details.strides[0],
+                     Py_MIN(it->keys.shape[0], it->details.shape[0]), exact ? IDS : VALUES, skipped};
+    if (sieve == Py_None) return 1;
+    if (!PyArg_ParseTuple(sieve, "O&KKy#", as_run, &asked->union_run, &asked->low, &asked->high, &asked->united, &flags)) return 0;
+    return flags == source_count || PyErr_Format(PyExc_ValueError, "the sieve is for other sources");
 }
 
 static size_t cells_in(const Asked *asked) {
@@ -228,7 +252,7 @@ static PyObject *search(PyObject *self, PyObject *args) {
     Source *sources = parse_chain(chain);
     Search *all = sources ? PyMem_Calloc(count + 1, sizeof(Search)) : NULL;
     if (!all) return sources ? (PyMem_Free(sources), PyErr_NoMemory()) : NULL;
-    while (parsed < count && parse_search(PyList_GET_ITEM(list, parsed), all + parsed)) parsed++;
+    while (parsed < count && parse_search(PyList_GET_ITEM(list, parsed), source_count, all + parsed)) parsed++;
     if (parsed == count) {
         Py_BEGIN_ALLOW_THREADS
         for (Py_ssize_t i = 0; outcome == DONE && i < count; i++) outcome = run_search(sources, source_count, all + i, &culprit);
@@ -251,6 +275,7 @@ static PyObject *search(PyObject *self, PyObject *args) {
 static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear", clear, METH_VARARGS},
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
                                 {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
+                                {"unite", unite, METH_VARARGS},         {"word", word, METH_VARARGS},
                                 {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

@@ -78,15 +78,15 @@ void read_ahead(const Run *run, u64 offset, u64 bytes) {
     if (offset + bytes <= run_bytes(run)) madvise((void *)(run->mapping + first_page), offset + bytes - first_page, MADV_WILLNEED);
 }
 
-/* Queries in the rough order of their keys go through each file once, so they share address translations. */
+/* Queries in the order of a file go through it once. For ids, a rough order shares the address translations. */
 static void sort_queries(const Asked *asked, Query *sorted, size_t slot_starts[SLOTS + 1]) {
     size_t count = asked->count;
-    u64 bits = Py_MAX(SLOT_BITS, Py_MIN(MOST_SORTED_BITS, bit_length(count / 4)));
+    u64 bits = asked->kind == VALUES ? SLOT_BITS : Py_MAX(SLOT_BITS, Py_MIN(MOST_SORTED_BITS, bit_length(count / 4)));
     size_t starts[1 << MOST_SORTED_BITS];
     memset(starts, 0, sizeof *starts << bits);
     for (size_t i = 0; i < count; i++) starts[turned(load(asked->keys + i * asked->key_step)) >> (64 - bits)]++;
     for (size_t i = 1; i < 1ULL << bits; i++) starts[i] += starts[i - 1];
-    for (size_t i = 0; i < count; i++) {
+    for (size_t i = count; i--;) { /* Those of values come by address, and keep that order. */
         u64 key = turned(load(asked->keys + i * asked->key_step));
         sorted[--starts[key >> (64 - bits)]] = (Query){key, load(asked->details + i * asked->detail_step), i};
     }
@@ -137,11 +137,18 @@ static int source_probe(const Source *source, const Query *sorted, const size_t 
     return outcome;
 }
 
+/* Of queries that are in the order of their slots. */
+static void find_starts(const Query *queries, size_t count, size_t starts[SLOTS + 1]) {
+    memset(starts, 0, (SLOTS + 1) * sizeof *starts);
+    for (size_t i = 0; i < count; i++) starts[slot_of(queries[i].key) + 1] = i + 1;
+    for (int slot = 0; slot < SLOTS; slot++) starts[slot + 1] = Py_MAX(starts[slot + 1], starts[slot]);
+}
+
 /* Where the last guide sent each of the queries. */
 typedef struct { const Guide *guide; Buffer places, chosen; size_t counts[LANES]; } Routes;
 
 static int guided_probe(const Source *source, const Queries *all, Routes *routes, Probe *probe) {
-    size_t total = all->end - all->first, starts[SLOTS + 1] = {0};
+    size_t total = all->end - all->first, starts[SLOTS + 1];
     if (routes->guide != source->guide) {
         if (!reserve(&routes->places, LANES * total * sizeof(u32))) return FAILED;
         guide_route(routes->guide = source->guide, all, (u32 *)routes->places.bytes, routes->counts);
@@ -150,27 +157,41 @@ static int guided_probe(const Source *source, const Queries *all, Routes *routes
     const u32 *places = (u32 *)routes->places.bytes + source->lane * total;
     Query *chosen = reserve(&routes->chosen, count * sizeof(Query));
     if (!chosen) return FAILED;
-    for (size_t i = 0; i < count; i++) starts[slot_of((chosen[i] = all->first[places[i]]).key) + 1] = i + 1;
-    for (int slot = 0; slot < SLOTS; slot++) starts[slot + 1] = Py_MAX(starts[slot + 1], starts[slot]);
+    for (size_t i = 0; i < count; i++) chosen[i] = all->first[places[i]];
+    find_starts(chosen, count, starts);
     return source_probe(source, chosen, starts, all->kind, probe);
+}
+
+/* The queries that meet the union, which alone need go to its sources. It is NULL if the union cannot say. */
+static Query *sieve(const Asked *asked, const Queries *all, size_t starts[SLOTS + 1]) {
+    if (!asked->union_run || all->kind != VALUES) return NULL;
+    for (const Query *query = all->first; query < all->end; query++)
+        if (word_of(query->key) - asked->low > asked->high - asked->low) return NULL;
+    Query *met = malloc((asked->count + 1) * sizeof(Query)), *end = met ? values_sieve(asked->union_run, all, met) : NULL;
+    if (!end) return free(met), NULL;
+    find_starts(met, end - met, starts);
+    return met;
 }
 
 int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit) {
     Query *sorted = malloc((asked->count + 1) * sizeof(Query));
     if (!sorted) return FAILED;
-    size_t starts[SLOTS + 1];
+    size_t starts[SLOTS + 1], met_starts[SLOTS + 1];
     sort_queries(asked, sorted, starts);
     Queries all = {sorted, sorted + asked->count, asked->kind};
+    Query *met = sieve(asked, &all, met_starts);
     Probe probe = {found};
     Routes routes = {0};
     int outcome = DONE;
     for (int i = 0; outcome == DONE && i < count; i++) {
         const Source *source = sources + (*culprit = i);
         if (i == asked->skipped) continue;
-        outcome = source->guide ? guided_probe(source, &all, &routes, &probe) : source_probe(source, sorted, starts, all.kind, &probe);
+        if (met && asked->united[i]) outcome = source_probe(source, met, met_starts, VALUES, &probe);
+        else if (source->guide && all.kind == IDS) outcome = guided_probe(source, &all, &routes, &probe);
+        else outcome = source_probe(source, sorted, starts, all.kind, &probe);
     }
     int error = errno;
-    free(sorted); free(probe.passes.bytes); free(probe.spills.bytes); free(routes.places.bytes); free(routes.chosen.bytes);
+    free(sorted); free(met); free(probe.passes.bytes); free(probe.spills.bytes); free(routes.places.bytes); free(routes.chosen.bytes);
     errno = error;
     return outcome;
 }

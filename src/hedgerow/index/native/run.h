@@ -1,4 +1,4 @@
-/* The file of a run: a header, its ids (ids.c), its values (values.c), and then what ../run.py adds.
+/* The file of a run: a header, its ids (ids.c), its values (values.h), and then what ../run.py adds.
  *
  * A file may be damaged at any time. So its header is checked and copied when it is opened, and every other part has a
  * check, which depends on its place and on the file's random seed and is tested on every use.
@@ -11,17 +11,18 @@
 
 typedef struct {
     u64 seed;
-    u64 planned[KINDS]; /* The shapes follow from these. It may hold fewer. */
-    u64 spilled_lines, packed_bytes;
+    u64 planned[KINDS]; /* The shape of the ids follows from these. It may hold fewer. */
+    u64 spilled_lines, entries_bytes, coverage_bytes;
     Contents contents;
-    u64 check, unused;
+    u32 fence_ends[SLOTS];
+    u64 check;
 } Header;
 _Static_assert(sizeof(Header) % LINE_BYTES == 0, "lines must be aligned");
 
-/* In both shapes, `lines` are those of one slot, and a chunk is the keys that share `chunk_bits` top bits. */
+/* `lines` are those of one slot, and a chunk is the keys that share `chunk_bits` top bits. */
 typedef struct { u64 chunk_bits, lines, step, key_bits, position_bits, entry_bytes, line_entries, reciprocal;
                  u64 tags_at, entries_at, spilled_at, end; } IdShape;
-typedef struct { u64 chunk_bits, lines, bits, tail_bytes; u64 lines_at, buckets_at, packed_at, end; } ValueShape;
+typedef struct { u64 address_bytes, entries_at, coverage_at, fences_at, end; } ValueShape;
 
 struct Run {
     int file;
@@ -66,6 +67,7 @@ static inline u64 slot_count(const Run *run) { return __builtin_popcount(run->he
 typedef struct {
     Buffer *found, passes, spills;
     int is_cold; /* The last batch of reads seems to have waited for the disk. */
+    u64 asked_pages; /* Stands for those that were last asked of the disk. */
     int catches; /* SIGBUS is being caught. */
 } Probe;
 
@@ -82,6 +84,7 @@ static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - beg
 /* ---- Writing ---- */
 
 /* A region of the file. It is written in aligned pieces, which the kernel can cache in large pages. */
+#define PIECE_BYTES (1 << 21)
 typedef struct { u64 at; Buffer waiting; } Stream;
 static inline u64 end_of(const Stream *stream) { return stream->at + stream->waiting.used; }
 
@@ -89,18 +92,24 @@ typedef struct {
     Run run;
     int paced;
     Stream streams[3];
-    Buffer claims, scratch[2];
+    Buffer claims, scratch[3];
 } Writer;
 
-/* write.c. Reads into a scratch buffer. */
+/* write.c */
 int read_into(Buffer *buffer, const Run *run, u64 offset, u64 bytes);
+int flush(Writer *writer, u64 alignment);
+int move_down(Writer *writer, Stream *stream, u64 from, u64 to);
+void keep_wanted(const Writer *writer, const Inputs *inputs, const Source *source, Buffer *claims, size_t start);
 
-/* ids.c and values.c. `gather` appends the claims with keys from `low` to `high`, which are in one slot, and
- * `append` writes the gathered claims as all those with such keys. */
-void ids_lay_out(Run *run), values_lay_out(Run *run);
+/* ids.c. `gather` appends the claims with keys from `low` to `high`, which are in one slot, and `append` writes the
+ * gathered claims as all those with such keys. */
+void ids_lay_out(Run *run);
 int ids_probe(const Source *source, const Queries *queries, Probe *probe);
-int values_probe(const Source *source, const Queries *queries, Probe *probe);
 int ids_gather(Writer *writer, const Run *run, u64 low, u64 high);
-int values_gather(Writer *writer, const Run *run, u64 low, u64 high);
-int ids_append(Writer *writer, u64 low, u64 high), values_append(Writer *writer, u64 low, u64 high);
-int values_finish(Writer *writer);
+int ids_append(Writer *writer, u64 low, u64 high);
+
+/* values.c and values_write.c. `sieve` copies the queries that meet the coverage, and returns their end, or NULL on damage. */
+void values_lay_out(Run *run);
+int values_probe(const Source *source, const Queries *queries, Probe *probe);
+Query *values_sieve(Run *run, const Queries *queries, Query *met);
+int values_write(Writer *writer, const Inputs *inputs);

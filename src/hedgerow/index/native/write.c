@@ -1,14 +1,10 @@
-/* Writing a run from tables or runs, one chunk of the key space at a time.
+/* Writing a run from tables or runs, a little at a time.
  *
  * Files are read and written through small buffers that are used again, since page faults cost more than copies.
  */
 #include "run.h"
 #include <fcntl.h>
 #include <unistd.h>
-
-#define PIECE_BYTES (1 << 21)
-
-typedef struct { const Source *sources; int count; const Py_buffer *dropped; int *culprit; } Inputs;
 
 int read_into(Buffer *buffer, const Run *run, u64 offset, u64 bytes) {
     buffer->used = 0;
@@ -26,7 +22,7 @@ static int write_all(int file, const void *bytes, size_t count, u64 at) {
 }
 
 /* Pacing waits for the last piece to reach the disk and sends this one, so others' fsyncs never queue behind more. */
-static int flush(Writer *writer, u64 alignment) {
+int flush(Writer *writer, u64 alignment) {
     for (Stream *stream = writer->streams; stream < writer->streams + 3; stream++) {
         Buffer *waiting = &stream->waiting;
         u64 end = end_of(stream) / alignment * alignment;
@@ -41,26 +37,39 @@ static int flush(Writer *writer, u64 alignment) {
     return DONE;
 }
 
-/* Gathers a chunk's claims from one source, and keeps those that are wanted. */
-static int gather(Writer *writer, const Source *source, int kind, u64 low, u64 high, const Py_buffer *dropped) {
-    size_t before = writer->claims.used;
-    int outcome = source->table ? table_gather(source, kind, low, high, &writer->claims)
-                                : (kind == IDS ? ids_gather : values_gather)(writer, source->run, low, high);
-    int are_all_new = source->floor <= source->first << POSITION_BITS;
-    if (outcome != DONE || (are_all_new && !dropped->len)) return outcome;
-    Claim *out = (Claim *)(writer->claims.bytes + before), *end = (Claim *)(writer->claims.bytes + writer->claims.used);
-    u64 first = writer->run.first, floor = source->floor, known = dropped->len;
-    for (Claim *claim = out; claim < end; claim++) {
-        u64 segment = (claim->address >> POSITION_BITS) - first;
-        int is_dropped = segment < known && ((u8 *)dropped->buf)[segment];
-        if (claim->address >= floor && !is_dropped) *out++ = *claim;
+/* Gives a stream that began at `from` an earlier start. What it has written so far is written again. */
+int move_down(Writer *writer, Stream *stream, u64 from, u64 to) {
+    Stream old = *stream;
+    int outcome = DONE;
+    for (*stream = (Stream){to}; outcome == DONE && from < old.at; from += PIECE_BYTES) {
+        void *piece = extend(&stream->waiting, PIECE_BYTES);
+        if (piece) errno = EIO; /* For a short read. */
+        outcome = piece && pread(writer->run.file, piece, PIECE_BYTES, from) == PIECE_BYTES ? flush(writer, PIECE_BYTES) : FAILED;
     }
-    end_at(&writer->claims, out);
-    return DONE;
+    void *rest = outcome == DONE ? extend(&stream->waiting, old.waiting.used) : NULL;
+    if (rest && old.waiting.used) memcpy(rest, old.waiting.bytes, old.waiting.used);
+    free(old.waiting.bytes);
+    return rest ? DONE : FAILED;
 }
 
-static int write_kind(Writer *writer, const Inputs *inputs, int kind, u64 chunk_bits) {
+/* Of the claims from the byte `start` on, which came from this source. */
+void keep_wanted(const Writer *writer, const Inputs *inputs, const Source *source, Buffer *claims, size_t start) {
+    u64 first = writer->run.first, floor = source->floor, known = inputs->dropped.len;
+    if (floor <= source->first << POSITION_BITS && !known) return;
+    Claim *out = (Claim *)(claims->bytes + start), *end = (Claim *)(claims->bytes + claims->used);
+    for (Claim *claim = out; claim < end; claim++) {
+        u64 segment = (claim->address >> POSITION_BITS) - first;
+        int is_dropped = segment < known && ((u8 *)inputs->dropped.buf)[segment];
+        if (claim->address >= floor && !is_dropped) *out++ = *claim;
+    }
+    end_at(claims, out);
+}
+
+static int write_ids(Writer *writer, const Inputs *inputs) {
     Contents *contents = &writer->run.header.contents;
+    const IdShape *shape = &writer->run.ids;
+    u64 chunk_bits = shape->chunk_bits;
+    writer->streams[0].at = shape->tags_at; writer->streams[1].at = shape->entries_at; writer->streams[2].at = shape->spilled_at;
     for (int i = 0; i < inputs->count; i++)
         if (inputs->sources[i].table) chunk_bits = Py_MIN(chunk_bits, table_part_bits(inputs->sources[i].table));
     for (u64 chunk = 0; chunk < 1ULL << chunk_bits; chunk++) {
@@ -68,45 +77,45 @@ static int write_kind(Writer *writer, const Inputs *inputs, int kind, u64 chunk_
         if (!(contents->slots >> slot_of(low) & 1)) continue;
         writer->claims.used = 0;
         for (int i = 0; i < inputs->count; i++) {
-            int outcome = gather(writer, inputs->sources + (*inputs->culprit = i), kind, low, high, inputs->dropped);
+            const Source *source = inputs->sources + (*inputs->culprit = i);
+            size_t before = writer->claims.used;
+            int outcome = source->table ? table_gather(source, IDS, low, high, &writer->claims) : ids_gather(writer, source->run, low, high);
             if (outcome != DONE) return outcome;
+            keep_wanted(writer, inputs, source, &writer->claims, before);
         }
-        contents->counts[kind][slot_of(low)] += writer->claims.used / sizeof(Claim);
-        if ((kind == IDS ? ids_append : values_append)(writer, low, high) || flush(writer, PIECE_BYTES)) return FAILED;
+        contents->counts[IDS][slot_of(low)] += writer->claims.used / sizeof(Claim);
+        if (ids_append(writer, low, high) || flush(writer, PIECE_BYTES)) return FAILED;
     }
-    return DONE;
-}
-
-static void start_streams(Writer *writer, u64 first, u64 second, u64 third) {
-    writer->streams[0].at = first; writer->streams[1].at = second; writer->streams[2].at = third;
+    return flush(writer, 1);
 }
 
 static int write_parts(Writer *writer, const Inputs *inputs) {
     Run *run = &writer->run;
     int outcome;
     run_lay_out(run);
-    start_streams(writer, run->ids.tags_at, run->ids.entries_at, run->ids.spilled_at);
-    if ((outcome = write_kind(writer, inputs, IDS, run->ids.chunk_bits)) || (outcome = flush(writer, 1))) return outcome;
+    if (inputs->has_entries && (outcome = write_ids(writer, inputs))) return outcome;
     run_lay_out(run); /* Only now is it known where the ids end. */
-    start_streams(writer, run->values.lines_at, run->values.buckets_at, run->values.packed_at);
-    if ((outcome = write_kind(writer, inputs, VALUES, run->values.chunk_bits))) return outcome;
+    if ((outcome = values_write(writer, inputs))) return outcome;
     run->header.check = header_check(run);
-    return values_finish(writer) || flush(writer, 1) || write_all(run->file, &run->header, sizeof(Header), 0) ? FAILED : DONE;
+    return flush(writer, 1) || ftruncate(run->file, run->values.end) || write_all(run->file, &run->header, sizeof(Header), 0) ? FAILED : DONE;
 }
 
-/* The sources are the chain of the same slots. */
-int run_write(const Source *sources, int count, const Py_buffer *dropped, u64 seed, int file, int paced, int *culprit) {
-    Writer writer = {{file, NULL, sources->first, sources[count - 1].last, {seed, .contents.slots = sources->slots}}, paced};
+/* The sources of a run are the chain of its slots. Those of a union are any runs, and it has no segments. */
+int run_write(const Inputs *inputs, u64 seed, int file, int paced) {
+    const Source *sources = inputs->sources, *end = sources + inputs->count;
+    Writer writer = {{file, .header = {seed, .contents.slots = inputs->slots}}, paced};
+    if (inputs->has_entries) writer.run.first = sources->first, writer.run.last = end[-1].last;
     Header *header = &writer.run.header;
-    for (const Source *source = sources; source < sources + count; source++) {
+    for (const Source *source = sources; source < end; source++) {
         const Contents *contents = contents_of(source);
         header->contents.positions |= contents->positions;
         for (int kind = 0; kind < KINDS; kind++)
-            for (int slot = 0; slot < SLOTS; slot++) header->planned[kind] += contents->counts[kind][slot] * (sources->slots >> slot & 1);
+            for (int slot = 0; slot < SLOTS; slot++) header->planned[kind] += contents->counts[kind][slot] * (inputs->slots >> slot & 1);
     }
-    int outcome = write_parts(&writer, &(Inputs){sources, count, dropped, culprit}), error = errno;
-    for (int i = 0; i < 3; i++) free(writer.streams[i].waiting.bytes);
-    free(writer.claims.bytes); free(writer.scratch[0].bytes); free(writer.scratch[1].bytes);
+    if (!inputs->has_entries) header->planned[IDS] = 0;
+    int outcome = write_parts(&writer, inputs), error = errno;
+    for (int i = 0; i < 3; i++) free(writer.streams[i].waiting.bytes), free(writer.scratch[i].bytes);
+    free(writer.claims.bytes);
     errno = error;
     return outcome;
 }

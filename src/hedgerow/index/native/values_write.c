@@ -1,0 +1,221 @@
+/* Writing the values of a run, by merging those of tables and runs. Here a claim's key is its word. */
+#include "values.h"
+
+#define READ_BLOCKS 64
+#define LEAST_CLAIMS 512 /* That a reader has ready for a round, unless it ends. */
+#define ROUND_CLAIMS 16384
+
+enum { ENTRIES, COVERAGE, FENCES };
+
+/* One source's claims in one slot, in order. */
+typedef struct {
+    u64 block, end; /* Those that it has yet to read. */
+    Buffer claims;
+    size_t taken;
+} Reader;
+
+static inline size_t count_of(const Buffer *claims) { return claims->used / sizeof(Claim); }
+
+static int read_fences(Buffer *buffer, const Run *run, u64 first, u64 count) {
+    return read_into(buffer, run, run->values.fences_at + first * sizeof(Fence), count * sizeof(Fence));
+}
+
+static int start_reader(Writer *writer, const Inputs *inputs, const Source *source, int slot, Reader *reader) {
+    reader->block = reader->end = reader->taken = reader->claims.used = 0;
+    if (!(source->slots >> slot & 1)) return DONE;
+    if (source->table) {
+        u64 low = (u64)slot << (64 - SLOT_BITS);
+        if (table_gather(source, VALUES, low, low + (UINT64_MAX >> SLOT_BITS), &reader->claims) != DONE) return FAILED;
+        keep_wanted(writer, inputs, source, &reader->claims, 0);
+        Claim *claims = (Claim *)reader->claims.bytes, *out = claims;
+        for (size_t i = 0, count = count_of(&reader->claims); i < count; i++)
+            if (claims[i].detail) *out++ = (Claim){word_of(claims[i].key), claims[i].detail, claims[i].address};
+        end_at(&reader->claims, out);
+        return sort_claims(claims, out - claims, writer->scratch);
+    }
+    reader->block = first_fence(source->run, slot);
+    reader->end = reader->block + block_count(source->run, slot);
+    /* If damage leads this too far, the check of the block at which it ends fails. */
+    for (u64 left = inputs->low ? reader->end - reader->block : 0, half; (half = left / 2); left -= half) {
+        int outcome = read_fences(writer->scratch, source->run, reader->block + half, 1);
+        if (outcome != DONE) return outcome;
+        if (((Fence *)writer->scratch->bytes)->word <= inputs->low) reader->block += half;
+    }
+    return DONE;
+}
+
+/* Without `entries`, it gives one claim for each word, with no address. */
+static int unpack_block(const Run *run, const Inputs *inputs, const Fence pair[2], const u8 *at, const u8 *entries, Buffer *claims) {
+    const u8 *end = at + (pair[1].coverage - pair->coverage);
+    Claim *out = reserve(claims, entries ? unpacked_bytes(pair[1].entries - pair->entries) : MOST_COVERAGE_BYTES * sizeof(Claim));
+    if (!out) return FAILED;
+    for (u64 word = pair->word;; word += take_number(&at)) {
+        if (entries) {
+            u64 size = take_number(&entries);
+            for (const u8 *stop = entries + size; entries < stop;) *out++ = take_claim(run, word, &entries);
+            at = skip_bits(at);
+        } else {
+            *out = (Claim){word, take_bits(&at)};
+            out += inputs->low <= word && word <= inputs->high;
+        }
+        if (at >= end) return end_at(claims, out), DONE;
+    }
+}
+
+static int read_blocks(Writer *writer, const Inputs *inputs, const Source *source, Reader *reader) {
+    const Run *run = source->run;
+    Buffer *read = writer->scratch;
+    size_t count = Py_MIN(READ_BLOCKS, reader->end - reader->block), before = reader->claims.used;
+    int outcome = read_fences(read + FENCES, run, reader->block, count + 1);
+    if (outcome != DONE) return outcome;
+    const Fence *fences = (Fence *)read[FENCES].bytes, *last = fences + count;
+    for (const Fence *pair = fences; pair < last; pair++)
+        if (!is_within(run, pair)) return DAMAGED;
+    outcome = read_into(read + COVERAGE, run, run->values.coverage_at + fences->coverage, last->coverage - fences->coverage + PADDING_BYTES);
+    if (outcome == DONE && inputs->has_entries)
+        outcome = read_into(read + ENTRIES, run, run->values.entries_at + fences->entries, last->entries - fences->entries + PADDING_BYTES);
+    for (const Fence *pair = fences; outcome == DONE && pair < last && reader->block < reader->end; pair++) {
+        const u8 *coverage = read[COVERAGE].bytes + (pair->coverage - fences->coverage);
+        const u8 *entries = inputs->has_entries ? read[ENTRIES].bytes + (pair->entries - fences->entries) : NULL;
+        if (pair->check != fence_check(run, reader->block++, pair, coverage)
+            || (entries && !are_entries_sound(run, pair->entries, entries, pair[1].entries - pair->entries))) return DAMAGED;
+        outcome = unpack_block(run, inputs, pair, coverage, entries, &reader->claims);
+        if (pair[1].word > inputs->high) reader->end = reader->block;
+    }
+    if (inputs->has_entries) keep_wanted(writer, inputs, source, &reader->claims, before);
+    return outcome;
+}
+
+static int top_up(Writer *writer, const Inputs *inputs, const Source *source, Reader *reader) {
+    int outcome = DONE;
+    while (outcome == DONE && reader->block < reader->end && count_of(&reader->claims) - reader->taken < LEAST_CLAIMS) {
+        size_t taken = reader->taken * sizeof(Claim);
+        if (taken) memmove(reader->claims.bytes, reader->claims.bytes + taken, reader->claims.used -= taken);
+        reader->taken = 0;
+        outcome = read_blocks(writer, inputs, source, reader);
+    }
+    return outcome;
+}
+
+/* Gathers all the claims of some next words, in order. It gets none only at the slot's end. */
+static int gather_round(Writer *writer, const Inputs *inputs, Reader *readers) {
+    u64 bound = UINT64_MAX;
+    for (int i = 0; i < inputs->count; i++) {
+        Reader *it = readers + i;
+        int outcome = top_up(writer, inputs, inputs->sources + (*inputs->culprit = i), it);
+        if (outcome != DONE) return outcome;
+        size_t stop = Py_MIN(count_of(&it->claims), it->taken + ROUND_CLAIMS / inputs->count + 1);
+        if (it->block < it->end || stop < count_of(&it->claims)) bound = Py_MIN(bound, ((Claim *)it->claims.bytes)[stop - 1].key);
+    }
+    writer->claims.used = 0;
+    for (Reader *it = readers; it < readers + inputs->count; it++) {
+        const Claim *claims = (Claim *)it->claims.bytes;
+        size_t start = it->taken, stop = start;
+        while (stop < count_of(&it->claims) && claims[stop].key <= bound) stop++;
+        if ((it->taken = stop) == start) continue;
+        Claim *out = extend(&writer->claims, (stop - start) * sizeof(Claim));
+        if (!out) return FAILED;
+        memcpy(out, claims + start, (stop - start) * sizeof(Claim));
+    }
+    return sort_claims((Claim *)writer->claims.bytes, count_of(&writer->claims), writer->scratch);
+}
+
+/* The block that is being filled. */
+typedef struct {
+    Fence fence;
+    u64 word; /* Its last. */
+    size_t coverage_bytes;
+    u8 coverage[MOST_COVERAGE_BYTES + PADDING_BYTES];
+    Buffer entries;
+} Block;
+
+static int append(Stream *stream, const void *bytes, size_t count) {
+    void *to = extend(&stream->waiting, count);
+    return to ? memcpy(to, bytes, count), DONE : FAILED;
+}
+
+/* Ends the block, if it has anything, and starts one at this word. */
+static int turn_block(Writer *writer, int slot, Block *block, u64 word) {
+    Header *header = &writer->run.header;
+    Buffer *entries = &block->entries;
+    if (entries->used) {
+        u32 check = entries_check(&writer->run, header->entries_bytes, entries->bytes, entries->used);
+        if (append(writer->streams + ENTRIES, entries->bytes, entries->used) || append(writer->streams + ENTRIES, &check, CHECK_BYTES)) return FAILED;
+        header->entries_bytes += entries->used + CHECK_BYTES;
+    }
+    Fence pair[2] = {block->fence, {word, header->coverage_bytes += block->coverage_bytes, header->entries_bytes}};
+    if (block->coverage_bytes) {
+        pair->check = fence_check(&writer->run, header->fence_ends[slot]++, pair, block->coverage);
+        if (append(writer->streams + COVERAGE, block->coverage, block->coverage_bytes) || append(writer->streams + FENCES, pair, sizeof(Fence)))
+            return FAILED;
+    }
+    block->fence = pair[1];
+    block->coverage_bytes = entries->used = 0;
+    return DONE;
+}
+
+static inline int put_entries(const Run *run, const Claim *claim, const Claim *end, Buffer *entries) {
+    u8 *start = reserve(entries, (end - claim) * (MOST_BITS_BYTES + 8) + PADDING_BYTES), size[MOST_NUMBER_BYTES + 1];
+    if (!start) return FAILED;
+    u8 *to = start + 1;
+    for (u64 base = run->first << POSITION_BITS, address_bytes = run->values.address_bytes; claim < end; claim++, to += address_bytes)
+        store(to = put_bits(to, claim->detail), claim->address - base);
+    size_t bytes = to - start - 1, size_bytes = put_number(size, bytes) - size;
+    if (size_bytes == 1) *start = bytes;
+    else memmove(start + size_bytes, start + 1, bytes), memcpy(start, size, size_bytes);
+    entries->used += size_bytes + bytes;
+    return DONE;
+}
+
+static int append_round(Writer *writer, const Inputs *inputs, int slot, Block *block) {
+    const Claim *claim = (Claim *)writer->claims.bytes, *end = claim + count_of(&writer->claims), *next;
+    for (writer->run.header.contents.counts[VALUES][slot] += end - claim; claim < end; claim = next) {
+        u64 word = claim->key, bits = 0;
+        for (next = claim; next < end && next->key == word; next++) bits |= next->detail;
+        int is_first = !block->coverage_bytes || block->coverage_bytes >= FULL_COVERAGE_BYTES || block->entries.used >= FULL_ENTRIES_BYTES;
+        if (is_first && turn_block(writer, slot, block, word) != DONE) return FAILED;
+        u8 *to = is_first ? block->coverage : put_number(block->coverage + block->coverage_bytes, word - block->word);
+        block->coverage_bytes = put_bits(to, bits) - block->coverage;
+        block->word = word;
+        if (inputs->has_entries && put_entries(&writer->run, claim, next, &block->entries) != DONE) return FAILED;
+    }
+    return DONE;
+}
+
+static int write_slot(Writer *writer, const Inputs *inputs, int slot, Reader *readers, Block *block) {
+    int outcome = DONE;
+    for (int i = 0; outcome == DONE && i < inputs->count; i++)
+        outcome = start_reader(writer, inputs, inputs->sources + (*inputs->culprit = i), slot, readers + i);
+    while (outcome == DONE && (outcome = gather_round(writer, inputs, readers)) == DONE && writer->claims.used)
+        if (append_round(writer, inputs, slot, block) || flush(writer, PIECE_BYTES)) return FAILED;
+    if (outcome != DONE || !block->coverage_bytes) return outcome;
+    if (turn_block(writer, slot, block, UINT64_MAX) != DONE) return FAILED;
+    writer->run.header.fence_ends[slot]++;
+    return append(writer->streams + FENCES, &block->fence, sizeof(Fence));
+}
+
+/* No part's size is known before its end. So the later two start beyond all that may come before them, and then move down. */
+int values_write(Writer *writer, const Inputs *inputs) {
+    static const u8 padding[PADDING_BYTES];
+    Run *run = &writer->run;
+    Stream *streams = writer->streams;
+    u64 planned = run->header.planned[VALUES], most_entry_bytes = 2 + MOST_BITS_BYTES + run->values.address_bytes;
+    streams[ENTRIES].at = run->values.entries_at;
+    u64 coverage_at = streams[COVERAGE].at = ((run->values.entries_at + inputs->has_entries * planned * most_entry_bytes) / PIECE_BYTES + 2) * PIECE_BYTES;
+    u64 fences_at = streams[FENCES].at = coverage_at + (planned * (MOST_NUMBER_BYTES + MOST_BITS_BYTES) / PIECE_BYTES + 1) * PIECE_BYTES;
+    Reader *readers = calloc(inputs->count, sizeof(Reader));
+    if (!readers) return FAILED;
+    Block block = {0};
+    int outcome = DONE;
+    for (int slot = 0; outcome == DONE && slot < SLOTS; slot++) {
+        run->header.fence_ends[slot] = first_fence(run, slot);
+        if (run->header.contents.slots >> slot & 1) outcome = write_slot(writer, inputs, slot, readers, &block);
+    }
+    int error = errno;
+    for (int i = 0; i < inputs->count; i++) free(readers[i].claims.bytes);
+    free(readers); free(block.entries.bytes);
+    if (errno = error, outcome != DONE) return outcome;
+    values_lay_out(run);
+    return append(streams + FENCES, padding, sizeof padding) || move_down(writer, streams + COVERAGE, coverage_at, run->values.coverage_at)
+           || move_down(writer, streams + FENCES, fences_at, run->values.fences_at) ? FAILED : DONE;
+}
