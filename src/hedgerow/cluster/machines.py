@@ -90,14 +90,14 @@ class Machines:
         with self._unfinished(f"replace {name} {host}", lambda: [self._successor(old, host)]) as [new]:
 
             def put(map: Map) -> Map:
-                return map if map.machine(new.id) else changes.replaced(map, old.id, new)
+                return map if map.machine(new.id) else changes.succeeded(map, old.id, new)
 
             if not self._live.map.machine(new.id):
                 if await self._survey.is_up(self._live.node(old.id)):
                     raise InvalidInput(
                         f"{name} is running. Stop it first, or add a machine and retire this one"
                     )
-                await self._require_safe(put(self._live.map))
+                await self._require_safe(changes.admitted(put(self._live.map), [new.id]))
             await self._record(put, [new])
             await self._finish([new])
 
@@ -148,10 +148,11 @@ class Machines:
         """`old` itself, if it is a successor whose move has not ended."""
         node = self._live.node(old.id)
         config.require_host(self._local.cluster, host := host or node.host)
-        has_forerunner = any(
-            it.name != old.name == it.id.partition("+")[0] for it in self._live.nodes.values()
+        return (
+            old
+            if old.succeeds in self._live.nodes and host == node.host
+            else _new(old.name, host, node.ports["front"])
         )
-        return old if has_forerunner and host == node.host else _new(old.name, host, node.ports["front"])
 
     @contextmanager
     def _unfinished(self, command: str, draw: Callable[[], list[Machine]]) -> Iterator[list[Machine]]:

@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections.abc import Collection, Mapping, Sequence
+from functools import reduce
 from typing import Any
 
 from msgspec.structs import replace
@@ -44,10 +45,28 @@ def invited(map: Map, new: Sequence[Machine]) -> Map:
     return _next(map, machines=_with_machines(map, [replace(it, state="joining") for it in new], {}))
 
 
-def admitted(map: Map) -> Map:
-    """Begin the move that gives the joining machines their share."""
-    joining = [replace(it, state="active") for it in map.machines if it.state == "joining"]
-    return reshaped(replace(map, machines=tuple(it for it in map.machines if it.state != "joining")), joining)
+def succeeded(map: Map, id: str, new: Machine) -> Map:
+    """`invited`, for one that is to replace another. It has that one's name at once, and may have its address."""
+    if (old := _machine(map, id)).state == "joining" and old.succeeds:
+        map = _uninvited(map, old)
+        old = _machine(map, old.succeeds)
+    new = replace(replaced(map, old.id, new).machines[-1], name=old.name, state="joining", succeeds=old.id)
+    return _next(map, machines=(*_with_machine(map, replace(old, name=old.id + REPLACED)).machines, new))
+
+
+def admitted(map: Map, ids: Collection[str]) -> Map:
+    """Begin the move that gives joining machines their share. A successor comes alone."""
+    joining = [replace(it, state="active") for it in map.machines if it.id in ids]
+    map = replace(map, machines=tuple(it for it in map.machines if it.id not in ids))
+    if (old := map.machine(joining[0].succeeds)) and old.stays:
+        return replaced(map, old.id, *joining)
+    return reshaped(map, [it if map.zones_are_declared else replace(it, zone="") for it in joining])
+
+
+def _uninvited(map: Map, joining: Machine) -> Map:
+    if old := map.machine(joining.succeeds):
+        map = _with_machine(map, replace(old, name=joining.name))
+    return _with_machine(map, replace(joining, state="retired"))
 
 
 def reshaped(
@@ -56,12 +75,12 @@ def reshaped(
     """Begin a move to the f and k that suit the machines. With none named, it codes a store of whole copies."""
     if any(bool(it.zone) != map.zones_are_declared for it in add):
         raise InvalidInput("a new machine must name a zone if the others do, and only then")
-    states: dict[str, State] = {
-        id: "retired" if _machine(map, id).state == "joining" else "retiring" for id in retire
-    }
-    machines = _with_machines(map, add, states)
-    if not add and set(states.values()) == {"retired"}:
-        return _next(map, machines=machines)
+    leaving = [_machine(map, id) for id in retire]
+    joining = [it for it in leaving if it.state == "joining"]
+    map = reduce(_uninvited, joining, map)
+    if joining and joining == leaving and not add:
+        return _next(map)
+    machines = _with_machines(map, add, {it.id: "retiring" for it in leaving if it not in joining})
     f, k = _code(map, machines := _parted(map, machines))
     moving = _moving(map, machines, f, k)
     if f < map.layout.f and not may_lower_f:

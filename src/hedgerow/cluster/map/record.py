@@ -34,6 +34,8 @@ class Machine(msgspec.Struct, frozen=True):
     zone: str
     storage: bool = True
     state: State = "active"
+    succeeds: str = ""
+    """The id of the machine whose place it takes, if any."""
 
     @property
     def stays(self) -> bool:

@@ -86,9 +86,12 @@ class Steward:
             id for id, (is_well, at) in self._since.items() if not is_well and now - at >= self._dead_seconds
         }
         joining = [it for it in map.machines if it.state == "joining"]
-        if joining and all(it.id in well for it in joining):
-            with suppress(InvalidInput):  # Too many others have died since they were recorded.
-                return changes.admitted(map), f"{', '.join(it.name for it in joining)} joined the cluster"
+        for group in ([it for it in joining if not it.succeeds], *([it] for it in joining if it.succeeds)):
+            if group and well.issuperset(ids := [it.id for it in group]):
+                with suppress(InvalidInput):  # Too many others have died since they were recorded.
+                    return changes.admitted(
+                        map, ids
+                    ), f"{', '.join(it.name for it in group)} joined the cluster"
         for it in map.machines:
             if it.state == "dead" and it.id in well:
                 return changes.marked(

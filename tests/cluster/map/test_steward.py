@@ -1,0 +1,124 @@
+"""Which machines are admitted, given up and taken back with no operator, and which changes are refused to one."""
+
+import asyncio
+
+import pytest
+from map_rig import cluster_file, grown, machine, map_of, settled, zoned
+
+from hedgerow.cluster.machines import require_safe
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.live import LiveMap, MemorySource
+from hedgerow.cluster.map.record import Machine
+from hedgerow.cluster.node.steward import Room, Steward
+from hedgerow.errors import InvalidInput, Unavailable
+
+DELAY = 1800
+
+
+class World:
+    def __init__(self, map, free=1000):
+        cluster, self.now, self.leads = cluster_file(3), 0, True
+        self.live = LiveMap(cluster, cluster.nodes[0], map, MemorySource(map))
+        self.steward = Steward(
+            self.live,
+            lambda: self.leads,
+            lambda node: asyncio.sleep(0, node.id not in self.silent),
+            lambda _: asyncio.sleep(0, Room(1000, free)),
+            DELAY,
+        )
+
+    def after(self, seconds, silent=""):
+        """The states other than active, once these have been silent for so long."""
+        self.silent = silent.split()
+
+        async def step():
+            asyncio.get_running_loop().time = lambda: self.now
+            await self.steward.step()
+
+        asyncio.run(step())
+        self.now += seconds
+        for _ in range(len(self.silent) + 1):
+            asyncio.run(step())
+        return {it.id: it.state for it in self.live.map.machines if it.state != "active"}
+
+
+def test_a_reboot_passes_and_a_death_is_made_good_until_the_machine_returns():
+    world = World(grown(5))
+    assert world.after(DELAY - 1, "m1") == world.after(1) == world.after(DELAY - 1, "m1") == {}
+    assert world.after(1, "m1") == {"m1": "dead"} and "m1" not in world.live.map.layout.machines
+    assert world.after(1) == {} and "m1" in world.live.map.layout.machines
+
+
+def test_no_deaths_lower_the_promise():
+    world = World(grown(9), free=10_000)
+    assert len(world.after(DELAY, "m1 m2 m3 m4")) == 4
+    assert world.live.map.f == 4 and len(world.live.map.wanted_voters()) == 9
+
+
+@pytest.mark.parametrize(
+    "map, free, silent, is_made_good",
+    [
+        (lambda: grown(5), 400, "m1", True),
+        (lambda: grown(5), 380, "m1", False),
+        (lambda: map_of(cluster_file(3)), 10**6, "m1", False),
+        (lambda: zoned(6, 3), 1300, "m4", True),
+        (lambda: zoned(6, 3), 1200, "m4", False),
+        (lambda: zoned(6, 3), 10**6, "m4 m5", False),
+    ],
+)
+def test_it_needs_room_and_enough_of_the_data(map, free, silent, is_made_good):
+    assert bool(World(map(), free).after(DELAY, silent)) == is_made_good
+
+
+def test_only_a_leader_acts_and_not_on_what_it_missed_while_cut_off():
+    world = World(grown(5))
+    world.leads = False
+    assert world.after(DELAY, "m1") == {}
+
+    async def cut_off(_):
+        raise Unavailable("no leader")
+
+    world.live.source.read = cut_off
+    with pytest.raises(Unavailable):
+        world.after(1, "m1")
+    del world.live.source.read
+    world.leads = True
+    assert world.after(DELAY - 1, "m1") == {}
+
+
+def test_new_machines_get_no_share_until_all_of_them_run():
+    world = World(changes.invited(first := map_of(cluster_file(3)), [machine(3), machine(4)]))
+    assert world.after(DELAY, "m4") == {"m3": "joining", "m4": "joining"}
+    assert world.live.map.layouts == first.layouts and world.live.map.wanted_voters() == first.voters
+    assert world.after(1) == {} and (world.live.map.f, world.live.map.layout.f) == (1, 2)
+
+
+def test_a_successor_takes_the_very_positions_and_a_mistaken_one_is_undone():
+    first = grown(5)
+    mistaken = changes.succeeded(first, "m1", Machine("m1+a", "m1", "typo", 7400, ""))
+    undone = changes.reshaped(mistaken, retire=["m1+a"])
+    assert undone.named("m1") == first.named("m1") and undone.layouts == first.layouts
+
+    world = World(changes.succeeded(mistaken, "m1+a", Machine("m1+b", "m1", "m1", 7400, "")))
+    assert world.after(1, "m1") == {"m1": "retiring", "m1+a": "retired"}
+    assert world.live.map.layout.cells == first.layout.cells
+    assert settled(world.live.map).named("m1").id == "m1+b"
+
+
+@pytest.mark.parametrize(
+    "map, leaving, silent, refusal",
+    [
+        (lambda: zoned(2, 1), "m1", "m1", "only copies"),
+        (lambda: zoned(6, 3), "m3 m4", "m3 m4", "only copies"),
+        (lambda: grown(5), "m0 m1", "m2 m3", "for a quorum"),
+        (lambda: grown(5), "m0 m1", "m0 m1", None),
+        (lambda: zoned(6, 3), "m0 m1 m2", "m0", None),
+    ],
+)
+def test_a_retirement_that_needs_silent_machines_is_refused(map, leaving, silent, refusal):
+    after = changes.reshaped(map(), retire=leaving.split(), may_lower_f=True)
+    if refusal:
+        with pytest.raises(InvalidInput, match=refusal):
+            require_safe(map(), after, silent.split())
+    else:
+        require_safe(map(), after, silent.split())
