@@ -19,11 +19,20 @@ sys.path.append(str(Path(__file__).parents[2] / "simulation"))
 from world import MemoryRefs
 
 
-class Refs(MemoryRefs):
+class Refs:
+    def __init__(self):
+        self._refs = MemoryRefs()
+
+    async def get(self, *keys):
+        return self._refs.get(*keys)
+
+    async def scan(self, *arguments):
+        return self._refs.scan(*arguments)
+
     async def commit(self, guards, changes):
         await asyncio.sleep(0)
         self.written = sum(len(value or b"") for value in changes.values())
-        return await super().commit(guards, changes)
+        return self._refs.commit(guards, changes)
 
 
 async def process(refs, machines=3):
