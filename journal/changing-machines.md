@@ -1,20 +1,35 @@
-# Refusing a change of machines
+# Changing machines
 
-A node saw only its present cluster file, so it could not tell that the file dropped something. Now it keeps `machines.json`: the members, and the machines that may hold copies which no other has.
-At its start it compares the two, in `cluster/node/changes.py`. Its keeper strikes out a machine that retires once that is whole and empty, and one that has gone once all the rest are whole.
+**Problem.** Up to 0.6.0 a cluster's shape was a file on each node. A change took hand edits and rounds of restarts: 32 of them in one test with seven zones, which ran for 342 s.
+Nodes with different files disagreed on where objects lay. Nine entries in [bugs/](bugs/) come from that, and two of them had no fix.
 
-One zone of several may lose machines without a hand-over, since that is how a dead one is removed. More may only if they are silent, and a minority: with two dead machines in five zones, the rest are never all whole until both entries are gone.
+**The first design** kept the file, and guarded it. Each node compared its file with a note of the last, `machines.json`, and a newcomer declined writes until the others knew of it.
+We kept that list out of the journal, since a node must decide before it starts, and the worst files leave no journal. The guards grew to 299 lines, and caused four of those bugs.
 
-A node may always start again with the file that it was last admitted with.
+**Now** [one map](cluster-map.md) lies in the journal, and commands change it. An edit of the file changes no zone or role, so there is nothing to guard but the upgrade itself.
 
-A node that was down, or has an old disk, has missed the steps between. It takes the word of a running node that has the same file. A new machine has no such word to give, since it compared nothing.
+## Choices
 
-We did not keep the list in the journal. A node must decide before it starts, and the worst files are those that leave no journal.
+| question | options | chosen, and why |
+| --- | --- | --- |
+| A founder's id | Drawn in each folder, or its name | Its name. Every founder, and every node of 0.6.0, then computes the same first map with no agreement. A later machine is `NAME+SERIAL`. |
+| A lost disk | A new id, or the same | The same. Seats and wholeness already make an empty disk safe, and it needs no operator. |
+| A successor at its forerunner's address | Forbid it, or check each connection | Check. Callers give the serial with the secret. Otherwise one disk would answer as two machines, and be counted twice. |
+| When a new machine gets its share | When it is recorded, or when it runs | When it runs and is whole. From 3 to 9, a put needs five machines at once, so a mistyped host would stop all writes. To make the command wait instead would defeat `--no-wait`. Hence the state `joining`. |
+| How processes follow | Each asks the journal, or the supervisor | The supervisor asks twice a second, and shares the map in memory. Asking the leader was most of what an idle process did. Safety never rests on that: holders refuse an old layout, and the caller then reads afresh. |
+| Whose address counts | The map's, or the file's | The file's, for the machines that it lists. If all machines move, the map cannot be read until they have found each other. |
+| Refs that go back in time | Take their old map, or put the newer one back | Put it back. The objects did not go back. |
+| Which clients learn nodes | All, or those whose URL names several | The latter. One address is how an operator asks one node, and unknown addresses may be tunnels. The news rides in a header, so it costs no call. |
 
-A process that restarted used to read the file again, and so could take up an edit that its supervisor had never seen. It now gets the supervisor's copy.
+A client sends the newest version that it has seen, and a front whose journal lacks that refuses. So founders that all return on old disks cannot serve a client that knew better. A new client has no such guard.
 
-## Limits
+## Wrong guesses
 
-- The first start on 0.6.0 has nothing to compare, so an upgrade must not also change machines.
-- Nothing stops an operator from switching off most members, or from deleting the only journal.
-- With one zone, a copy of the journal on two machines that cannot reach each other makes two stores. The manual says to move it.
+- We first gave a replacement its share at once, since its forerunner is dead anyway. But a keeper cannot tell such a machine from one that lost its disk, and would rebuild it twice. It now joins like any other.
+- We first let any process store the first map at version 1, as it had computed it. Two nodes with different files would then hold different maps of one version. A map from the file now has version 0, and no process touches an object before it has read the stored one.
+- Versions alone cannot order maps: a cluster that is wiped and restored starts at 1, and its old clients would refuse it for ever. So each first map draws an `origin`.
+
+## Dead machines
+
+Every voter times each machine's silence, and the leader's acts, so an election does not restart the 30 minutes. One that cannot read the journal forgets its timings, since it may be the one cut off.
+f never falls. With three machines nothing is done, since each survivor has a whole copy.

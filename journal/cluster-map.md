@@ -1,7 +1,7 @@
 # The cluster's map, and when an object is covered
 
 **Problem.** A cluster's shape is a file on each node, and its number of zones is fixed for ever. To add, lose and retire machines under load, and to code objects, all nodes need one versioned record of where things belong,
-and one rule for when an object is safe. `cluster/map/` has both. Nothing uses them yet: [the plan](coding-plan.md) says what must.
+and one rule for when an object is safe. `cluster/map/` has both. [Changing machines](changing-machines.md) says how nodes follow it.
 
 ## Rows are stored
 
@@ -35,7 +35,7 @@ Puts are fenced by the layout's `since`. By the map's version, each step of the 
 A dead machine just leaves the rows. f and k stay, and puts have fewer pieces while rows are short. Only an operator's change lowers f, and only with consent.
 
 The first map keeps the zones of the cluster file even if they were dealt by default. To part them at once would weaken "any two of five zones" to "any two machines" before anything had moved.
-`Cluster` does not say whether zones were declared, and names such as `zone1` prove nothing, so the caller of `first_map` must.
+Zones count as declared unless they are the very ones that `cluster init` deals by default. `keep_zones` overrides that.
 
 ## Covered
 

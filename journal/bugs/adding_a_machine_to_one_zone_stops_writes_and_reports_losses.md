@@ -24,3 +24,5 @@ If the new node waited before it served, the manual's wait for `up` would never 
 - A machine that was replaced by another `host` boots again. Its layout equals its successor's, so one may take a write that the other denies.
   To decline there would stop a zone of one machine, and so cost the quorum during the restarts.
 - `storage/securing.py` counts copies that a newcomer has fetched towards a majority.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.

@@ -9,3 +9,5 @@
 **Fix.** A node that holds objects refuses `storage = false`, and [the others refuse](../changing-machines.md) a file that drops several zones' copies. The manual retires the objects first, which takes a second round of restarts.
 
 **Tests.** `tests/cluster/node/test_harmful_changes.py`, and the "own machine" cases of `test_procedures_and_partitions.py`.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.

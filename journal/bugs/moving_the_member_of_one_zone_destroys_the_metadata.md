@@ -10,3 +10,5 @@
 A hand-over by the nodes would have needed a change of quorum from one to one, for a step that takes seconds by hand.
 
 **Tests.** `test_one_zone_keeps_its_objects_and_its_journal` in `tests/cluster/node/test_harmful_changes.py`, and the first case of `test_procedures_and_partitions.py`.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.

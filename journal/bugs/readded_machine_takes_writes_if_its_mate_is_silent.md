@@ -1,4 +1,4 @@
-# Three faults while a machine is added (two are open)
+# Three faults while a machine is added
 
 **Found by** a model that tested [the wait of an added machine](adding_a_machine_to_one_zone_stops_writes_and_reports_losses.md). None loses data, and each ends when the other nodes have restarted.
 
@@ -12,4 +12,6 @@
 **Fix.** For the first, a folder counts as known only if it records that it held copies under its last cluster file. Those of 0.5.0 and earlier record nothing, so they wait once, as an empty disk does.
 To wait on silence at every restart would stop a zone's writes beside a dead machine. None was built for the others: to let the newcomer take writes in the second would bring the wrong answer back.
 
-**Test.** The last three in `tests/cluster/node/test_added_machines.py`. Two are expected to fail.
+**Test.** The last three in `tests/cluster/node/test_added_machines.py`. Two were expected to fail.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.

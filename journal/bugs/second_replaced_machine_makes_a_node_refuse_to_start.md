@@ -12,3 +12,5 @@ A node that was admitted on another's word also needed that word at each later s
 **Cost.** None.
 
 **Test.** `tests/cluster/node/test_replaced_machines.py`.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.

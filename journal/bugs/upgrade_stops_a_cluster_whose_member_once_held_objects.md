@@ -12,3 +12,5 @@ That let through a `storage = false` which was set in the same step as the upgra
 They refuse if the machines that have lost their storage since may hold the only copies.
 
 **Test.** `tests/cluster/node/test_leftover_objects.py`.
+
+**Since 0.7.0** no edit of the file changes the machines, so that code and its tests are gone. [Commands](../changing-machines.md) do it, and `test_changing_machines.py` and `test_edited_files.py` keep the point.
