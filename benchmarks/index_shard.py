@@ -1,4 +1,4 @@
-"""What one shard of 15 machines' ten costs, at a rate that this machine could not give a whole cluster.
+"""What one shard of 15 machines' fifteen costs, at a rate that this machine could not give a whole cluster.
 
 python benchmarks/index_shard.py FOLDER CYCLES_A_SECOND [ROWS_A_CYCLE [FRONTS]]
 
@@ -19,15 +19,19 @@ from pathlib import Path
 import numpy as np
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.indexing import ClusterIndex, ShardServer, protocol
+from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.live import LiveMap, MemorySource
+from hedgerow.cluster.map.record import Share
 from hedgerow.cluster.settings import setup
 from hedgerow.format.claims import Claims, pack_claims
 from hedgerow.format.segment import Segment
-from hedgerow.index.slots import members
+from hedgerow.index.slots import ALL, members
 
 ENTRIES = Method[int, list[Segment]]("journal", "entries")
 SECONDS, WARMING_SECONDS = 6, 2
@@ -50,19 +54,22 @@ class Log:
 async def shard(cluster):
     gc.set_threshold(20_000)
     peers = Peers(cluster, me := cluster.nodes[0])
-    server = ShardServer(cluster, me, peers, "0" * 16, "it", Log(peers, me))
+    server = ShardServer(peers, "0" * 16, "it", Log(peers, me))
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 
 
 async def fronts(cluster, process, rate, rows=10_000, count=60):
     me, log, waits, rng = cluster.nodes[0], [], [], np.random.default_rng(0)
-    part = next(part for part in protocol.parts(cluster, me.zone) if me in part.holders)
-    slots = np.array(members(part.slots), np.uint64)
-    shares = protocol.shares(cluster)
-    protocol.parts = lambda *_: [part._replace(holders=(me,))]
-    protocol.shares = lambda _: shares[:1] * len(shares)
-    indexes = [ClusterIndex(cluster, me, Peers(cluster, me), "it") for _ in range(count)]
+    map = first_map(cluster)
+    (held,) = map.index_shares(me.id)
+    slots = np.array(members(held), np.uint64)
+    shares = [id for it in map.index for id in it.holders]
+    own = Share(held, (me.id,)), Share(ALL ^ held, tuple(id for id in shares if id != me.id))
+    indexes = []
+    for _ in range(count):
+        (peers := Peers(cluster, me)).follow(LiveMap(cluster, me, replace(map, index=own), MemorySource(map)))
+        indexes.append(ClusterIndex(peers, "it"))
     known = []
 
     async def entries(first):

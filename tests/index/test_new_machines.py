@@ -1,18 +1,22 @@
-"""A machine that joins a zone copies its share of the index, and the others keep their files."""
+"""When the slots are divided anew, holders link or copy their runs."""
 
 import asyncio
 import os
+from collections import defaultdict
 from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
 from test_shard import ModelLog, injure, settled
 
-from hedgerow.cluster.indexing import copying
-from hedgerow.cluster.indexing.copying import Copier, run_handlers
-from hedgerow.cluster.indexing.protocol import READ
+from hedgerow.cluster.indexing import copying, folders
+from hedgerow.cluster.indexing.copying import Copier, home_handlers
+from hedgerow.cluster.indexing.protocol import OFFER, READ
+from hedgerow.cluster.map.record import Share
+from hedgerow.cluster.map.shares import divided
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.index import chain, cover, run, slots, table
+from hedgerow.index import cover, run, slots, table
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
 
@@ -26,23 +30,34 @@ class Zone:
     def __init__(self, folder, log):
         self.folder, self.log = folder, log
         self.shards, self.copiers, self.down = {}, {}, set()
+        self.index, self.held = [], defaultdict(dict)
 
     def node(self, name):
-        return SimpleNamespace(name=name, index=True, zone="z", data=self.folder / name)
+        return Node(name, "", "z", str(self.folder / name), {}, 1)
 
-    async def start(self, machines, history=HISTORY):
-        nodes = [self.node(f"node{at}") for at in range(machines)]
-        for node, held in zip(nodes, slots.deal(machines), strict=True):
-            folder = node.data / "index" / (history if node is nodes[-1] else HISTORY)
-            self.shards[node.name] = shard = Shard(folder, self.log, held)
-            self.copiers[node.name] = Copier(SimpleNamespace(nodes=nodes), node, self, shard, folder)
+    async def start(self, machines, history=HISTORY, **options):
+        """The earlier holders still offer their runs."""
+        shares = [Share(held, (f"node{at}",)) for at, held in enumerate(divided(machines))]
+        self.index += shares
+        for share in shares:
+            node, its_history = self.node(*share.holders), history if share is shares[-1] else HISTORY
+            folder = folders.prepare(node, its_history, share.slots)
+            self.shards[node.name] = shard = Shard(folder, self.log, share.slots, **options)
+            self.held[node.name, its_history][folder.name] = shard
+            live = SimpleNamespace(
+                map=SimpleNamespace(index=self.index, next_index=()), me=node, node=self.node
+            )
+            peers = SimpleNamespace(live=live, call=self.call)
+            self.copiers[node.name] = Copier(peers, its_history, share.slots, shard, folder)
             await shard.advance()
 
     async def call(self, node, role, method, body):
+        async def offer(history):
+            return {name: shard.offer() for name, shard in self.held[node.name, history].items()}
+
         if node.name in self.down:
             raise Unavailable("it is down")
-        handlers = run_handlers(node) if role == "home" else self.copiers[node.name].handlers()
-        return await handlers[method](body)
+        return await (home_handlers(None, node) | OFFER.served_by(offer))[method](body)
 
     async def check(self):
         """Returns the segments that had to be read from the log."""
@@ -83,50 +98,50 @@ def test_a_new_machine_copies_its_share_and_nobody_reads_the_log(zone):
         for _ in range(2):  # The copies outlast a restart.
             await zone.start(3)
             assert await zone.check() == set()
-            for shard in zone.shards.values():
-                shard.delete_others()
+            for name, shard in zone.shards.items():
+                folders.remove(zone.node(name), but=[shard._folder])
 
     asyncio.run(main())
-    for node, held in zip(zone.shards, slots.deal(3), strict=True):
+    for node, held in zip(zone.shards, divided(3), strict=True):
         extents = [Extent.of(path.name) for path in zone.files(node)]
         assert all(each.slots & held for each in extents)
         assert any(each.slots.bit_count() == 1 for each in extents)
 
 
 def test_a_machine_that_returns_copies_a_run_of_which_it_has_the_most(zone):
-    nodes, shards = [zone.node("twin"), zone.node("back")], {}
-
     async def main():
-        for node, ends in zip(nodes, [(0, 90, SEGMENTS), (0, 70)], strict=True):
-            (folder := node.data / "index" / HISTORY).mkdir(parents=True)
+        zone.index.append(Share(slots.ALL, ("twin",)))
+        for name, ends in {"node0": (0, 70), "twin": (0, 90, SEGMENTS)}.items():
+            folders.remove(zone.node(name))
+            folder = folders.prepare(zone.node(name), HISTORY, slots.ALL)
             for before, last in pairwise(ends):
                 zone.log.save(folder, before + 1, last)
-            shards[node.name] = shard = Shard(folder, zone.log, checkpointed=False)
-            zone.copiers[node.name] = Copier(SimpleNamespace(nodes=nodes), node, zone, shard, folder)
-        zone.shards = {"back": shards["back"]}
+        zone.held["twin", HISTORY][folder.name] = Shard(folder, zone.log, checkpointed=False)
+        zone.shards, zone.down = {}, {"node1"}
+        await zone.start(1, checkpointed=False)
         assert await zone.check() == set()
 
     asyncio.run(main())
 
 
 def test_only_a_historys_folder_is_read_for_others(zone):
-    extent = Extent.of(zone.files("node0")[0].name)
-    assert asyncio.run(READ.call(zone, zone.node("node0"), (HISTORY, extent, 0)))
+    path = zone.files("node0")[0]
+    folder, extent = path.parent.name, Extent.of(path.name)
+    assert asyncio.run(READ.call(zone, zone.node("node0"), (folder, extent, 0)))
     with pytest.raises(Unavailable):
-        asyncio.run(READ.call(zone, zone.node("node0"), (f"../index/{HISTORY}", extent, 0)))
+        asyncio.run(READ.call(zone, zone.node("node0"), (f"../index/{folder}", extent, 0)))
 
 
-def test_a_run_that_only_the_new_machine_needs_is_kept_for_it(tmp_path):
-    log, kept = ModelLog(0), slots.deal(2)[0]
-    for _ in range(20):
-        log.append(40)
-    shared = [log.save(tmp_path, 1, 10), log.save(tmp_path, 11, 20)]
-    merged = chain.write(shared, kept, tmp_path / "scratch", durable=False)
+def test_the_files_of_0_6_0_are_used_where_they_lie(zone):
+    async def main():
+        folders.remove(zone.node("node0"))
+        await zone.log.check(Shard(zone.folder / "node0/index" / HISTORY, zone.log), SEGMENTS)
+        await settled()
+        zone.shards, zone.down = {}, {"node1"}
+        await zone.start(1)
+        assert await zone.check() == set()
 
-    shard = Shard(tmp_path, log, kept, checkpointed=False)
-    assert set(shard.offer()) == {Extent.of(each.path.name) for each in (*shared, merged)}
-    shard.delete_others()
-    assert shard.offer() == [Extent.of(merged.path.name)]
+    asyncio.run(main())
 
 
 @pytest.mark.parametrize("trouble", ["down", "damage", "another history"])

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map
-from hedgerow.cluster.map.record import Machine
+from hedgerow.cluster.map.record import Machine, Share
 from hedgerow.cluster.settings import config
 
 
@@ -28,7 +28,7 @@ def settled(map):
     wanted = {it.zone: it.id for it in reversed(staying)}.values()
     for id in [*sorted(set(wanted) - set(map.voters)), *sorted(set(map.voters) - set(wanted))]:
         map = changes.with_voters(map, set(map.voters) ^ {id})
-    return changes.finished(changes.with_index(map, [[staying[0].id]]))
+    return changes.finished(changes.with_index(map, [Share(1, (staying[0].id,))]))
 
 
 @cache

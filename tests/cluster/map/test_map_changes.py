@@ -5,11 +5,9 @@ import numpy as np
 import pytest
 from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
-from hedgerow.cluster.indexing.protocol import shares
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
+from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map, Share
 from hedgerow.errors import InvalidInput
-from hedgerow.index.slots import deal
 
 FILES = {
     "one": lambda: cluster_file(1),
@@ -71,8 +69,6 @@ def test_the_first_map_has_everything_where_the_cluster_file_has_it(file):
     assert (map.f, map.layout.k) == (len(cluster.zones()) // 2, 1)
     assert map.layouts[0].machines == tuple(node.name for node in cluster.nodes if node.storage)
     assert map.voters == tuple(node.name for node in cluster.members())
-    dealt = [share for copy in map.index for share in zip(copy, deal(len(copy)), strict=True)]
-    assert dealt == [(node.name, slots) for node, slots in shares(cluster)]
     assert_sound(map)
 
 
@@ -89,13 +85,13 @@ def test_any_old_cluster_grows_to_survive_any_minority(file):
 
 def test_the_stored_form_never_changes():
     layout = Layout.of(2, 0, 1, ["a", "b"], [["b"], ["a"]])
-    map = Map(3, (Machine("a", "n", "h", 1, "z"),), False, ("a",), (("a",),), (layout,), 4)
+    map = Map(3, (Machine("a", "n", "h", 1, "z"),), False, ("a",), (Share(1, ("a",)),), (layout,), 4)
     assert map.encode() == (
-        b"\x89\xa7version\x03\xa8machines\x91\x88\xa2id\xa1a\xa4name\xa1n\xa4host\xa1h\xa4port\x01\xa4zone\xa1z"
+        b"\x8a\xa7version\x03\xa8machines\x91\x88\xa2id\xa1a\xa4name\xa1n\xa4host\xa1h\xa4port\x01\xa4zone\xa1z"
         b"\xa7storage\xc3\xa5state\xa6active\xa8succeeds\xa0"
-        b"\xb2zones_are_declared\xc2\xa6voters\x91\xa1a\xa5index\x91\x91\xa1a"
+        b"\xb2zones_are_declared\xc2\xa6voters\x91\xa1a\xa5index\x91\x82\xa5slots\x01\xa7holders\x91\xa1a"
         b"\xa7layouts\x91\x86\xa5since\x02\xa1f\x00\xa1k\x01\xa8machines\x92\xa1a\xa1b\xa5width\x01"
-        b"\xa5cells\xc4\x04\x01\x00\x00\x00\xa9watermark\x04\xa6origin\xa0\xabvoters_term\x00"
+        b"\xa5cells\xc4\x04\x01\x00\x00\x00\xa9watermark\x04\xa6origin\xa0\xabvoters_term\x00\xaanext_index\x90"
     )
 
 

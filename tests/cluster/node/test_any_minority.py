@@ -19,13 +19,12 @@ def init(folder, machines, *options):
 
 
 @pytest.mark.parametrize("machines, copies", [(3, 3), (6, 3), (7, 4), (8, 4), (9, 5), (15, 8), (16, 8)])
-def test_no_minority_has_every_copy_every_index_or_most_members(tmp_path, machines, copies):
+def test_no_minority_has_every_copy_or_most_members(tmp_path, machines, copies):
     cluster, said = init(tmp_path, machines)
     minority, placement = (machines - 1) // 2, Placement(cluster)
     assert f"any {minority} of" in said and f"{copies} copies" in said and "not covered" not in said
     assert placement.majority > minority and len(cluster.members()) > 2 * minority
     assert {len({placement.nodes[at].zone for at in owners}) for owners in placement.owner_table} == {copies}
-    assert len({node.zone for node in cluster.nodes if node.index}) > minority
 
 
 def test_fewer_zones_are_said_not_to_cover_a_minority(tmp_path):

@@ -55,8 +55,7 @@ def test_status_counts_the_bytes_and_the_failures_left(cluster):
     )
     for node in status["nodes"]:
         assert node["up"] and node["stored_bytes"] < 4e6 and node["missing_copies"] == 0
-        assert {"front", "blobs", "home", "keeper", "journal"} <= set(node["cpu_by_role"])
-        assert ("index" in node["cpu_by_role"]) == (node is not status["nodes"][2])
+        assert {"front", "blobs", "index", "home", "keeper", "journal"} <= set(node["cpu_by_role"])
         assert node["etcd_serving"] is None
         assert node["cpu_seconds"] == pytest.approx(sum(node["cpu_by_role"].values()))
     eventually(  # On a loaded machine, the leader may make way for another at any time.

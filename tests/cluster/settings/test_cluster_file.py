@@ -8,6 +8,7 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from hedgerow.cli import main
+from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.settings import config, ports, secrets, setup
 from hedgerow.errors import InvalidInput
@@ -160,16 +161,17 @@ def test_a_list_of_hosts_gives_the_journal_its_own_machine_in_a_large_zone(tmp_p
     ("hosts", "zones", "marked", "holders"),
     [
         (1, 1, [], [0]),
-        (3, 3, [], [0, 1]),
+        (3, 3, [], [0, 1, 2]),
         (5, 5, [], [0, 1, 2]),
-        (6, 3, [], [0, 1, 3, 4]),
+        (6, 3, [], list(range(6))),
         (15, 3, [], list(range(15))),
-        (60, 3, [], list(range(3, 18))),
-        (6, 3, [5], [0, 3, 5]),
+        (60, 3, [], list(range(3, 60))),
+        (6, 3, [5], [3, 4, 5]),
         (3, 3, [0, 1, 2], [0, 1, 2]),
     ],
 )
-def test_a_majority_of_zones_hold_the_index_on_a_few_machines(tmp_path, hosts, zones, marked, holders):
+def test_three_zones_hold_the_index_and_marked_machines_come_first(tmp_path, hosts, zones, marked, holders):
     nodes = [{"host": f"h{n}", "index": n in marked} for n in range(hosts)]
     made = setup.create(tmp_path, {}, nodes, zones=zones)
-    assert [n for n, node in enumerate(made.nodes) if node.index] == holders
+    map = first_map(made)
+    assert [n for n, node in enumerate(made.nodes) if map.index_shares(node.id)] == holders

@@ -1,4 +1,9 @@
-"""The index in a cluster: at least a majority of zones each hold a copy, divided among its machines by slot."""
+"""The index in a cluster. Its slots are divided into shares, and the map gives each share three holders.
+
+in a front    client -> division -> batches -> holders
+in `index`    server -> holding -> hearing, copying, folders
+in `home`     warden, which changes the map by the rules of `map.shares`
+"""
 
 from hedgerow.cluster.indexing.client import ClusterIndex
 from hedgerow.cluster.indexing.server import ShardServer

@@ -5,7 +5,7 @@ Every shard hears of every write, and a message costs both ends more than its cl
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextvars import Context
 from functools import partial
 
@@ -16,6 +16,9 @@ from hedgerow.cluster.calls.traffic import Waits, waits
 from hedgerow.cluster.indexing import protocol
 from hedgerow.cluster.indexing.holders import Ask, Holders
 from hedgerow.cluster.indexing.protocol import Announcement, Answers, Found, Part, Probe, Questions, Rivals
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import Claims, pack_claims, squeeze
 from hedgerow.format.segment import Segment
 from hedgerow.index.slots import Slots
@@ -34,7 +37,7 @@ _STALE_SECONDS = 1
 class Beat:
     """The least time between a front's batches. The numbers of its own segments show how busy the cluster is."""
 
-    def __init__(self, shards: int) -> None:
+    def __init__(self, shards: Callable[[], int]) -> None:
         self._shards = shards
         self._number = 0
         self._noted_at = self._seconds = 0.0
@@ -42,7 +45,7 @@ class Beat:
     def note(self, number: int, now: float) -> None:
         if (passed := now - self._noted_at) >= _SAMPLE_SECONDS:
             rate = (number - self._number) / passed if self._number else 0
-            self._seconds = min(rate * self._shards * _BEAT_SECONDS, _LONGEST_BEAT_SECONDS)
+            self._seconds = min(rate * self._shards() * _BEAT_SECONDS, _LONGEST_BEAT_SECONDS)
             self._number, self._noted_at = number, now
 
     def seconds(self, now: float) -> float:
@@ -78,6 +81,7 @@ class Batches:
     ) -> None:
         self._peers, self._holders, self._incarnation = peers, holders, incarnation
         self._parts = {part.slots: part for part in parts}
+        self._hearers = peers.live.derived(partial(_hearers, peers.live))
         self._loop = asyncio.get_running_loop()
         self._beat = beat
         self._batch = _Batch()
@@ -91,7 +95,7 @@ class Batches:
         if self._held_claims + segment.claim_count > protocol.PROBE_CLAIMS:
             self._release()
         producer = protocol.words_producer(segment)
-        for slots in self._parts_of(segment):
+        for slots in _with_claims(segment, self._hearers()):
             self._held.setdefault(slots, {})[segment.object] = squeeze(producer, packed, slots)
         self._held_claims += segment.claim_count
         if not (seconds := min(self._beat.seconds(self._loop.time()) * _HELD_BEATS, _LONGEST_HOLD_SECONDS)):
@@ -103,7 +107,10 @@ class Batches:
         """The answer of each part in which the segment has claims."""
         self._beat.note(asked.number, self._loop.time())
         self._batch.written[asked.number] = claims
-        places = [(slots, _append(self._of(slots).rivals, asked)) for slots in self._parts_of(asked.segment)]
+        places = [
+            (slots, _append(self._of(slots).rivals, asked))
+            for slots in _with_claims(asked.segment, self._parts)
+        ]
         answers = self._answers(0)
         if any(asked.segment.object in each for each in self._held.values()):
             self._release()  # Later writes wait for it now.
@@ -114,11 +121,6 @@ class Batches:
         places = [(part.slots, _append(self._of(part.slots).probes, probe)) for part, probe in asked]
         answers = await self._answers(sum(map(len, (probe.keys for _, probe in asked))) // 8)
         return [answers[slots].probes[at] for slots, at in places]
-
-    def _parts_of(self, segment: Segment) -> list[Slots]:
-        bounds = segment.slot_bounds()
-        used = sum([1 << slot for slot, start in enumerate(bounds[:-1]) if start < bounds[slot + 1]])
-        return [slots for slots in self._parts if slots & used]
 
     def _of(self, slots: Slots) -> Questions:
         if (questions := self._batch.questions.get(slots)) is None:
@@ -148,7 +150,7 @@ class Batches:
             self._hold.cancel()
         held, self._held, self._held_claims, self._hold = self._held, {}, 0, None
         for slots, claims in held.items():
-            protocol.ANNOUNCE.tell(self._peers, self._parts[slots].holders, Announcement(slots, claims))
+            protocol.ANNOUNCE.tell(self._peers, self._hearers().get(slots, ()), Announcement(slots, claims))
 
     async def _ask(self, batch: _Batch) -> None:
         waits.set(batch)
@@ -164,6 +166,18 @@ class Batches:
         for asker, _ in batch.askers:
             if not asker.done():
                 asker.set_exception(failure) if failure else asker.set_result(answers)
+
+
+def _hearers(live: LiveMap, map: Map) -> dict[Slots, list[Node]]:
+    """Those that are still making a share hear of writes too."""
+    shares = *map.index, *map.next_index
+    return {it.slots: [live.node(id) for id in map.index_holders(it.slots)] for it in shares}
+
+
+def _with_claims(segment: Segment, shares: Iterable[Slots]) -> list[Slots]:
+    bounds = segment.slot_bounds()
+    used = sum([1 << slot for slot, start in enumerate(bounds[:-1]) if start < bounds[slot + 1]])
+    return [slots for slots in shares if slots & used]
 
 
 def _append(items: list[protocol.Request], item: protocol.Request) -> int:

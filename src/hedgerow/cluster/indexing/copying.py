@@ -10,12 +10,13 @@ from pathlib import Path
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.indexing.protocol import OFFER, READ
+from hedgerow.cluster.indexing.protocol import IS_MARKED, OFFER, READ, Offer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.index import histories
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
+from hedgerow.index.slots import Slots
 from hedgerow.util.tasks import map_limited, spawn
 
 _LEAST_SEGMENTS = 2048
@@ -32,51 +33,52 @@ logger = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers, shard: Shard, folder: Path) -> None:
-        """The folder is named after the store's history."""
-        others = [node for node in cluster.nodes if node.index and node != me]
-        self._others = sorted(others, key=lambda node: node.zone != me.zone)
+    def __init__(self, peers: Peers, history: str, slots: Slots, shard: Shard, folder: Path) -> None:
         self._peers = peers
+        self._history, self._slots = history, slots
         self._shard = shard
         self._folder = folder
-
-    def handlers(self) -> Mapping[str, Handler]:
-        return OFFER.served_by(self._offer)
 
     async def copy(self) -> None:
         """Whatever fails is left to be read from the log."""
         scratch = self._folder / "copy.tmp"
         for _ in range(_ROUNDS):
-            offers = await asyncio.gather(*map(self._ask, self._others))
-            holders: dict[Extent, Node] = {}
-            for node, offer in zip(self._others, offers, strict=True):
-                holders = dict.fromkeys(offer or (), node) | holders
+            offers = await asyncio.gather(*map(self._ask, others := self._others()))
+            holders: dict[Extent, tuple[Node, str]] = {}
+            for node, offer in zip(others, offers, strict=True):
+                for folder, extents in offer.items():
+                    holders = dict.fromkeys(extents or (), (node, folder)) | holders
             wanted = self._shard.worth_copying(holders)
             if max((each.last for each in wanted), default=0) - self._shard.position < _LEAST_SEGMENTS:
-                if self._shard.position or None not in offers:
+                if self._shard.position or not any(None in offer.values() for offer in offers):
                     return
                 await asyncio.sleep(_PAUSE_SECONDS)
                 continue
             logger.info("copying %d of the index's files from other nodes", len(wanted))
             for extent in wanted:
                 try:
-                    await self._fetch(holders[extent], extent, scratch)
+                    await self._fetch(*holders[extent], extent, scratch)
                     await self._shard.adopt(extent, scratch)
                 except (Unavailable, OSError) as error:
                     logger.info("the index's file %s was not copied: %s", extent.name(), error)
                     scratch.unlink(missing_ok=True)
 
-    async def _ask(self, node: Node) -> list[Extent] | None:
+    def _others(self) -> list[Node]:
+        live = self._peers.live
+        shares = [it for it in (*live.map.index, *live.map.next_index) if it.slots & self._slots]
+        return [*{live.node(id): None for it in shares for id in it.holders if id != live.me.id}]
+
+    async def _ask(self, node: Node) -> Offer:
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_OFFER_SECONDS):
-                return await OFFER.call(self._peers, node, self._folder.name)
-        return None
+                return await OFFER.call(self._peers, node, self._history)
+        return {self._folder.name: None}
 
-    async def _fetch(self, node: Node, extent: Extent, scratch: Path) -> None:
+    async def _fetch(self, node: Node, folder: str, extent: Extent, scratch: Path) -> None:
         """A run's own checksums show whether it came whole. Each step is synced, so others' fsyncs never wait long."""
 
         async def read(part: int) -> bytes:
-            return await READ.call(self._peers, node, (self._folder.name, extent, part * _PART_BYTES))
+            return await READ.call(self._peers, node, (folder, extent, part * _PART_BYTES))
 
         def write(parts: list[bytes]) -> None:
             file.writelines(parts)
@@ -93,21 +95,21 @@ class Copier:
                 finally:
                     await writing
 
-    async def _offer(self, history: str) -> list[Extent] | None:
-        return self._shard.offer() if history == self._folder.name else []
 
+def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:
+    async def is_marked(_: None) -> bool:
+        return any(it.index for it in cluster.nodes if it.name == me.name)
 
-def run_handlers(me: Node) -> Mapping[str, Handler]:
     async def read_part(request: tuple[str, Extent, int]) -> bytes:
-        history, extent, offset = request
+        folder, extent, offset = request
 
         def read() -> bytes:
-            with Path(me.data, "index", history, extent.name()).open("rb") as file:
+            with Path(me.data, "index", folder, extent.name()).open("rb") as file:
                 return os.pread(file.fileno(), _PART_BYTES, offset)
 
         with suppress(OSError):
-            if histories.NAME.fullmatch(history):
+            if histories.NAME.fullmatch(folder):
                 return await asyncio.to_thread(read)
         raise Unavailable("it no longer has that file")
 
-    return READ.served_by(read_part)
+    return READ.served_by(read_part) | IS_MARKED.served_by(is_marked)

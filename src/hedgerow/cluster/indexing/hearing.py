@@ -4,19 +4,16 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
-from typing import TypeAlias
 
-from hedgerow.cluster.indexing.protocol import Announcement, words_producer
+from hedgerow.cluster.indexing.protocol import words_producer
 from hedgerow.engine.data.segment_log import BLOCK
+from hedgerow.errors import Unavailable
 from hedgerow.format.claims import unsqueeze
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Feed, Log, Slicer
 from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache
-
-_Pieces: TypeAlias = dict[Slots, bytes]
-"""A segment's squeezed claims, as its writer divided them. That writer may have another cluster file."""
 
 _HEARD_BYTES = 256 << 20
 _PASSED_BYTES = 32 << 20
@@ -36,9 +33,9 @@ class HearingFeed(Feed):
     def __init__(self, log: Log, slots: Slots) -> None:
         super().__init__(log)
         self._slots = slots
-        self._heard: Cache[_Pieces] = Cache(_HEARD_BYTES)
-        self._passed: Cache[_Pieces] = Cache(_PASSED_BYTES)
-        """By object: the claims still to be taken in, and those that may yet be asked about."""
+        self._heard: Cache[bytes] = Cache(_HEARD_BYTES)
+        self._passed: Cache[bytes] = Cache(_PASSED_BYTES)
+        """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
         self._first = 0
@@ -47,13 +44,16 @@ class HearingFeed(Feed):
         self._last_round = 0.0
         self.is_live = False
         """Whether it has got to the segments that were logged while it could hear."""
+        self._is_closed = False
         self._news = asyncio.Event()
         self._now = asyncio.get_running_loop().time
 
-    def hear(self, announced: Announcement) -> None:
-        for name, claims in announced.claims.items():
-            pieces = {**self._pieces(name), announced.slots: claims}
-            _keep(self._passed if self._passed.get(name) else self._heard, name, pieces)
+    def close(self) -> None:
+        self._is_closed = True
+
+    def hear(self, announced: Mapping[str, bytes]) -> None:
+        for name, claims in announced.items():
+            _keep(self._passed if self._passed.get(name) else self._heard, name, claims)
         self._news.set()
 
     def learn(self, number: int, segment: Segment | None) -> None:
@@ -66,16 +66,17 @@ class HearingFeed(Feed):
             self._news.set()
         self.wanted = max(self.wanted, upto)
 
-    def heard(self, segment: Segment, slots: Slots) -> Bytes | None:
-        """Its packed claims in these slots, and in any others that were announced with them."""
-        slicer, producer = Slicer(segment), words_producer(segment)
-        pieces = {part: each for part, each in self._pieces(segment.object).items() if part & slots}
-        if (unheard := slots & ~sum(pieces)) and slicer.count(unheard):
-            return None
-        return b"".join([unsqueeze(producer, each, slicer.count(part)) for part, each in pieces.items()])
+    def heard(self, segment: Segment) -> Bytes | None:
+        """Its packed claims in all of the share's slots."""
+        if not (count := Slicer(segment).count(self._slots)):
+            return b""
+        squeezed = self._heard.get(segment.object) or self._passed.get(segment.object)
+        return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
 
     async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
         """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""
+        if self._is_closed:
+            raise Unavailable("that share of the index has moved")
         least = min(_LONGEST_PAUSE_SECONDS, self._pass(first) * _PAUSE_SECONDS_A_SEGMENT)
         if (pause := self._last_round + least - self._now()) > 0:
             await asyncio.sleep(pause)
@@ -94,7 +95,7 @@ class HearingFeed(Feed):
             found: dict[int, Bytes | None] = {}
             overdue, left = {}, 0.0
             for number, segment in segments.items():
-                if (heard := self.heard(segment, slots)) is not None:
+                if (heard := self.heard(segment)) is not None:
                     found[number] = heard
                 elif (left := self._patience(number)) <= 0:
                     overdue[number] = segment
@@ -120,9 +121,6 @@ class HearingFeed(Feed):
         grace = _GRACE_SECONDS if self.wanted >= number else _IDLE_GRACE_SECONDS
         return self._known[number][1] + grace - self._now()
 
-    def _pieces(self, name: str) -> _Pieces:
-        return self._heard.get(name) or self._passed.get(name) or {}
-
     def _pass(self, first: int) -> int:
         """Note that the segments before this one have been taken in. Returns how many of them were not before."""
         if not self._first <= first < self._first + _KNOWN_ENTRIES:
@@ -130,12 +128,12 @@ class HearingFeed(Feed):
             self.is_live = False
         passed = [self._known.pop(number, None) for number in range(self._first, first if self._known else 0)]
         for name in [each[0].object for each in passed if each and each[0]]:
-            if pieces := self._heard.get(name):
+            if claims := self._heard.get(name):
                 self._heard.discard(name)
-                _keep(self._passed, name, pieces)
+                _keep(self._passed, name, claims)
         self._first = first
         return len(passed)
 
 
-def _keep(cache: Cache[_Pieces], name: str, pieces: _Pieces) -> None:
-    cache.put(name, pieces, sum(map(len, pieces.values())) + _OVERHEAD_BYTES)
+def _keep(cache: Cache[bytes], name: str, claims: bytes) -> None:
+    cache.put(name, claims, len(claims) + _OVERHEAD_BYTES)

@@ -1,8 +1,8 @@
-"""Which machines hold which slots, and what is sent to them."""
+"""What is sent to the holders of the index."""
 
 import asyncio
 from collections.abc import Callable, Iterable
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -10,44 +10,36 @@ from msgspec import Struct, msgpack
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Hint
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.run import Extent
-from hedgerow.index.slots import ALL, Slots, deal, divide
+from hedgerow.index.slots import Slots
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
+Offer: TypeAlias = dict[str, list[Extent] | None]
+"""By folder: the runs that may be copied, or None until its shard has tested them."""
 
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
 
 
 class Part(NamedTuple):
-    """Slots that lie on the same machines, one in each zone that has a copy. Any of them can answer."""
+    """A share, with its holders as nodes. Any of them can answer."""
 
     slots: Slots
     holders: tuple[Node, ...]
 
 
-class Share(NamedTuple):
-    node: Node
-    slots: Slots
-
-
-def shares(cluster: Cluster) -> list[Share]:
-    zones = [[node for node in cluster.nodes if node.index and node.zone == zone] for zone in cluster.zones()]
-    return [share for nodes in zones for share in map(Share, nodes, deal(len(nodes)))]
-
-
-def parts(cluster: Cluster, zone: str) -> list[Part]:
-    """As a zone sees them. Its own holders come first, or else the other zones take turns."""
-    dealt, found = shares(cluster), []
-    for turn, slots in enumerate(divide(ALL, (share.slots for share in dealt))):
-        holders = [node for node, held in dealt if held & slots]
-        holders = holders[turn % len(holders) :] + holders[: turn % len(holders)]
-        found.append(Part(slots, tuple(sorted(holders, key=lambda node: node.zone != zone))))
-    return found
+def parts(live: LiveMap) -> list[Part]:
+    """The holders in this node's zone come first."""
+    zone = live.me.zone
+    return [
+        Part(it.slots, tuple(sorted(map(live.node, it.holders), key=lambda node: node.zone != zone)))
+        for it in live.map.index
+    ]
 
 
 def words_producer(segment: Segment) -> str | None:
@@ -160,8 +152,13 @@ class Frequent(Method[Request, Answer]):
 ANNOUNCE = Frequent[Announcement, None]("index", "announce")
 ASK = Frequent[Questions, Answers]("index", "ask")
 CROWD = Method[Crowd, Found]("index", "crowd")
-POSITION = Method[None, int]("index", "position")
-REBUILD = Method[None, None]("index", "rebuild")
-OFFER = Method[str, list[Extent] | None]("index", "offer")
+POSITION = Method[None, int | None]("index", "position")
+"""The least among the shares for which it answers."""
+HELD = Method[None, dict[Slots, int]]("index", "held")
+"""The position in each share, those that it is still making included."""
+IS_MARKED = Method[None, bool]("home", "is_marked")
+"""Whether the node's own cluster file gives it `index = true`."""
+REBUILD = Method[Addressed, None]("index", "rebuild")
+OFFER = Method[str, Offer]("index", "offer")
 READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
 """Not the index's process, which is answering for two while another copies its runs."""

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hedgerow.cluster.map.record import Layout, Machine, Map, State
+from hedgerow.cluster.map.record import Layout, Machine, Map, Share, State
 from hedgerow.cluster.map.rows import rearranged
 from hedgerow.cluster.settings.config import ROLES
 from hedgerow.errors import InvalidInput
@@ -142,8 +142,8 @@ def with_voters(map: Map, voters: Collection[str], term: int = 0) -> Map:
     return _next(map, voters=tuple(sorted(voters)), voters_term=term)
 
 
-def with_index(map: Map, copies: Sequence[Sequence[str]]) -> Map:
-    return _next(map, index=tuple(tuple(_machine(map, id).id for id in copy) for copy in copies))
+def with_index(map: Map, index: Sequence[Share], next_index: Sequence[Share] = ()) -> Map:
+    return _next(map, index=tuple(index), next_index=tuple(next_index))
 
 
 def advanced(map: Map, watermark: int) -> Map:
@@ -156,7 +156,7 @@ def advanced(map: Map, watermark: int) -> Map:
 def finished(map: Map) -> Map:
     """For the mover, once it has `advanced` past every epoch that had a put for an older layout."""
     leaving = {it.id for it in map.machines if it.state == "retiring"}
-    if needed := leaving & set(map.voters).union(*map.index):
+    if needed := {id for id in leaving if id in map.voters or map.index_shares(id)}:
         raise InvalidInput(f"{_machine(map, min(needed)).name} still votes, or holds the index")
     if len({_machine(map, id).zone for id in map.voters}) <= 2 * map.layout.f:
         raise InvalidInput(f"too few zones vote for the journal to survive {map.layout.f} failures")

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
+from hedgerow.cluster.map.shares import Fitness, planned
 from hedgerow.cluster.settings.config import Cluster, Node, copies_in
 
 
@@ -19,15 +20,15 @@ def first_map(cluster: Cluster) -> Map:
     rows, storage = [_row(slot, teams) for slot in range(SLOTS)], [it for it in cluster.nodes if it.storage]
     layout = Layout.of(1, len(zones) // 2, 1, (it.id for it in storage), rows)
     staying = Layout.of(1, layout.f, 1, (it.id for it in storage if not it.retire), rows)
-    index = (tuple(it.id for it in cluster.nodes if it.index and it.zone == zone) for zone in zones)
-    return Map(
+    first = Map(
         version=1,
         machines=tuple(map(machine_of, cluster.nodes)),
         zones_are_declared=cluster.zones_are_declared,
         voters=tuple(node.id for node in cluster.members()),
-        index=tuple(filter(None, index)),
+        index=(),
         layouts=(layout,) if layout == staying else (replace(layout, since=0), staying),
     )
+    return replace(first, index=planned(first, Fitness({it.id for it in cluster.nodes if it.index})))
 
 
 def machine_of(node: Node) -> Machine:

@@ -162,6 +162,6 @@ class LiveMap:
             storage=machine.storage,
             refs=machine.id in map.voters,
             retire=machine.state == "retiring",
-            index=any(machine.id in copy for copy in map.index),
+            index=bool(map.index_shares(machine.id)),
             id=machine.id,
         )

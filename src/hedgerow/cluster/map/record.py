@@ -81,6 +81,14 @@ class Layout(msgspec.Struct, frozen=True):
         return self.row(slot)[: max(k + self.f, _LEAST_OWNERS)]
 
 
+class Share(msgspec.Struct, frozen=True):
+    """A part of the index."""
+
+    slots: int
+    """A bit for each of the index's 32 slots, which are not those of objects."""
+    holders: tuple[str, ...]
+
+
 class Map(msgspec.Struct, frozen=True):
     version: int
     """Each change adds one, and is stored only over the version that it was made from."""
@@ -89,8 +97,8 @@ class Map(msgspec.Struct, frozen=True):
     """If not, machines fail singly, and any that share a zone are parted at the next `reshaped`."""
     voters: tuple[str, ...]
     """The ids of those that vote in the journal. Its leader brings them to `wanted_voters`, and notes each step."""
-    index: tuple[tuple[str, ...], ...]
-    """For each copy of the index, the ids of the machines among which its slots are dealt, in order."""
+    index: tuple[Share, ...]
+    """Together they have each slot once. Their holders are the ones to ask."""
     layouts: tuple[Layout, ...]
     """Puts use the last. There are older ones during a move: several, if a change came in the middle of it."""
     watermark: int = 0
@@ -99,6 +107,8 @@ class Map(msgspec.Struct, frozen=True):
     """It is drawn when the first map is stored. The versions of two origins say nothing of each other."""
     voters_term: int = 0
     """A term in which the journal had committed the last change of voters. No journal that ends earlier may lead."""
+    next_index: tuple[Share, ...] = ()
+    """The copies that are being made, perhaps for a new division of the slots."""
 
     def follows(self, known: "Map") -> bool:
         """Whether one who reads this map from the refs must give up the `known` one."""
@@ -140,6 +150,16 @@ class Map(msgspec.Struct, frozen=True):
 
     def runs_journal(self, id: str) -> bool:
         return id in self.voters or id in self.wanted_voters()
+
+    def index_holders(self, slots: int) -> list[str]:
+        """Those that hold a share, and then those that are making it."""
+        return [
+            *{id: None for it in (*self.index, *self.next_index) if it.slots == slots for id in it.holders}
+        ]
+
+    def index_shares(self, id: str) -> set[int]:
+        """The slots of each share that a machine holds, or is making."""
+        return {it.slots for it in (*self.index, *self.next_index) if id in it.holders}
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

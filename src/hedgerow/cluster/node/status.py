@@ -109,8 +109,9 @@ class Survey:
         states = {it.id: it.state for it in current.machines}
         for node, it in pairs:
             it.membership = states[node.id]
+        holders = {id for share in current.index for id in share.holders}
         await asyncio.gather(
-            *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up),
+            *(self._judge_index(node, it, newest) for node, it in pairs if node.id in holders and it.up),
             *(self._judge_reach(node, it, _needed_ports(node, it, pairs)) for node, it in pairs),
         )
         if any(it.only_in_history for it in reports) and not _is_harmed(reports):
@@ -285,7 +286,7 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
     cut_off = {it.zone for it in reports.values() if it.cannot_reach and it.membership != "joining"}
     spare = min(
         *(left(it.f, it.machines, lambda it: it.is_repairing() or it.full) for it in map.layouts),
-        left(map.f, set[str]().union(*map.index), lambda it: it.indexing),
+        left(map.f, {id for it in map.index for id in it.holders}, lambda it: it.indexing),
         left(
             len(map.voters) - majority(map.voters), map.voters, lambda it: not it.refs_serving, by_zone=False
         ),

@@ -22,12 +22,6 @@ Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "jour
 """What listens on each of a node's ports. They are consecutive, in this order."""
 
 ROLES: tuple[Role, ...] = get_args(Role)
-MAX_INDEX_NODES = 32
-"""In each zone: one for each slot of the index."""
-_INDEX_NODES = 5
-"""In a zone that marks none. Each write calls that many, and fewer would have to take more than a link's share."""
-_THREE_INDEXES_NODES = 9
-"""A smaller cluster is bound by its disks. From this size, a wider choice of quick machines is worth a third copy."""
 _LEAST_COPIES = 3
 _MOST_UNSTATED_ZONES = 5
 """Clusters whose files say nothing of zones have served with no more than this, and must keep them."""
@@ -52,10 +46,10 @@ class Node(msgspec.Struct, frozen=True):
     retire: bool = False
     """Whether it hands all that it has to other machines."""
     index: bool = False
-    """Whether it holds a share of its zone's index.
+    """From the map: whether it holds a share of the index. From a cluster file: whether it is preferred for one.
 
-    It is off in a cluster file, since some storage nodes are then chosen. Turn it on where the index needs more memory
-    than those have, or machines of its own. See `journal/which-index-answers.md`.
+    It is off there, since storage nodes are then chosen. Turn it on to give the index machines of its own. See
+    `journal/index-shares.md`.
     """
     id: str = ""
     """Its machine's in the map. A founder's is its name. Nodes with one id are equal, whichever map they came from."""
@@ -264,6 +258,7 @@ def _seed(file: _File, entry: _NodeEntry, folder: Path) -> Node:
         cores=entry.cores or file.cores or available_cores(),
         storage=entry.storage,
         refs=False,
+        index=entry.index,
         id=f"{name}+{entry.serial}" if entry.serial else name,
     )
 
@@ -271,9 +266,8 @@ def _seed(file: _File, entry: _NodeEntry, folder: Path) -> Node:
 def _founders(file: _File, seeds: list[Node]) -> list[Node]:
     zones = _zones(file)
     members = _members(file, zones)
-    indexed = _index_holders(file, zones, members)
     nodes = [
-        replace(seed, zone=zones[at], refs=at in members, retire=file.nodes[at].retire, index=at in indexed)
+        replace(seed, zone=zones[at], refs=at in members, retire=file.nodes[at].retire)
         for at, seed in enumerate(seeds)
     ]
     if emptied := set(zones) - {node.zone for node in nodes if node.storage and not node.retire}:
@@ -389,27 +383,6 @@ def _members(file: _File, zones: list[str]) -> set[int]:
             raise InvalidInput(f"zone {zone} needs exactly one node with refs = true, and has {len(chosen)}")
         members.add(chosen[0])
     return members
-
-
-def _index_holders(file: _File, zones: list[str], members: set[int]) -> set[int]:
-    """The positions of the nodes that hold the index: in each zone those marked, if any.
-
-    A copy can be computed again, so it is enough that one outlasts any minority of zones. The first of the other zones
-    make up that number, each with a few of its storage nodes, and its member last.
-    """
-    staying = {position: entry for position, entry in enumerate(file.nodes) if not entry.retire}
-    marked_zones = {zones[position] for position, entry in staying.items() if entry.index}
-    copies = max(majority(set(zones)), 3 if len(staying) >= _THREE_INDEXES_NODES else 1)
-    lacking = max(copies - len(marked_zones), 0)
-    holders: set[int] = set()
-    for zone in [*marked_zones, *sorted(set(zones) - marked_zones)[:lacking]]:
-        own = {position: entry for position, entry in staying.items() if zones[position] == zone}
-        marked = [position for position, entry in own.items() if entry.index]
-        storage = sorted(
-            (position for position, entry in own.items() if entry.storage), key=members.__contains__
-        )
-        holders.update(marked[:MAX_INDEX_NODES] or storage[:_INDEX_NODES])
-    return holders
 
 
 def _check_distinct(nodes: list[Node]) -> None:

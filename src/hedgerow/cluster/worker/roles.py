@@ -7,7 +7,6 @@ import os
 import resource
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import cast
 
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
@@ -21,8 +20,10 @@ from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
-from hedgerow.cluster.indexing.copying import run_handlers
-from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.indexing.copying import home_handlers
+from hedgerow.cluster.indexing.folders import remove_when_unused
+from hedgerow.cluster.indexing.warden import Warden
+from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
@@ -52,7 +53,6 @@ from hedgerow.engine.identity import Identity, open_store, stamp
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.format import records
-from hedgerow.index import histories
 from hedgerow.storage.objects import is_intact
 from hedgerow.storage.refs import Refs
 
@@ -96,7 +96,7 @@ async def run_index(
     identity = await when_available(partial(open_store, refs, objects))
     watcher.opened(identity)
     log = Log(BoundRefs(refs, identity.record), objects, 0, partial(log_entries, refs))
-    server = ShardServer(cluster, me, peers, identity.history.mark.history, identity.store.name, log)
+    server = ShardServer(peers, identity.history.mark.history, identity.store.name, log)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     if not identity.role:  # The process starts again when the restore ends.
         await server.follow()
@@ -115,14 +115,18 @@ async def run_home(
     queues = QueueHome(objects if cluster.s3 else None, is_cut_off)
     peers.on_suspicion.append(lambda *_: queues.dismiss_if_cut_off())
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
-    handlers |= {**run_handlers(me), **Prober(cluster, me, peers, objects).handlers()}
+    handlers |= {**home_handlers(cluster, me), **Prober(cluster, me, peers, objects).handlers()}
     await serve(cluster, me, "home", handlers, prompts=queues.prompts())
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
     dead_seconds = 60 * cluster.dead_after_minutes
     steward = Steward(peers.live, lambda: refs.leader == me, survey.is_well, survey.room, dead_seconds)
-    await asyncio.gather(runs.sweep(), steward.run())
+
+    async def logged() -> int:
+        return (await ask_status(peers, me)).segments
+
+    await asyncio.gather(runs.sweep(), steward.run(), Warden(peers, lambda: refs.leader == me, logged).run())
 
 
 async def run_journal(
@@ -173,10 +177,8 @@ async def run_keeper(
         return dict(zip(Peers.ranked(producer, bundlers()), (1, 8), strict=False)).get(me, 0)
 
     await when_available(watcher.check_disk)
-    if not live.me.index:
-        await asyncio.to_thread(histories.remove_all, Path(me.data, "index"))
     keeping = keep(cluster, me, peers, lambda name: needs_no_copy(refs, engine, name))
-    await asyncio.gather(keeping, collect())
+    await asyncio.gather(keeping, collect(), remove_when_unused(live))
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
@@ -201,7 +203,7 @@ async def open_engine(
 
     def index(identity: Identity, _: Log) -> ClusterIndex:
         watcher.opened(identity)
-        return ClusterIndex(cluster, me, peers, identity.store.name)
+        return ClusterIndex(peers, identity.store.name)
 
     return await when_available(
         partial(Engine.open, refs, objects, cache_bytes, index, committer, partial(log_entries, refs)),

@@ -1,0 +1,51 @@
+"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.settings.config import Node
+from hedgerow.index import histories, run
+from hedgerow.index.run import Extent
+from hedgerow.index.slots import Slots
+from hedgerow.storage import own_files
+
+_HALF = 8
+_ENDING_SECONDS = 3
+"""The index's process has ended by then."""
+
+
+def prepare(me: Node, history: str, slots: Slots) -> Path:
+    """A new folder starts with links to the node's runs that have any of its slots. A shard tests what it finds."""
+    folder, others = Path(me.data, "index", f"{history[:_HALF]}{slots:08x}"), _folders(me)
+    with suppress(OSError):  # What is not linked is copied.
+        folder.mkdir(parents=True)
+        for other in others:
+            for path in own_files.files(other, run.NAME) if other.name[:_HALF] == history[:_HALF] else ():
+                if Extent.of(path.name).slots & slots:
+                    with suppress(OSError):
+                        (folder / path.name).hardlink_to(path)
+    return folder
+
+
+def remove(me: Node, but: Collection[Path] = ()) -> None:
+    for folder in {*_folders(me)} - {*but}:
+        histories.remove_all(folder)
+    own_files.remove(Path(me.data, "index"), run.OLD_NAME)
+
+
+async def remove_when_unused(live: LiveMap) -> NoReturn:
+    """For another process than the index's, which runs only while the node has a share."""
+
+    async def clear(_: bool) -> None:
+        await asyncio.sleep(_ENDING_SECONDS)
+        await asyncio.to_thread(remove, live.me)
+
+    await live.run_with(lambda: not live.me.index or None, clear)
+
+
+def _folders(me: Node) -> list[Path]:
+    return own_files.folders(Path(me.data, "index"), histories.NAME)

@@ -1,0 +1,150 @@
+"""One share of the index on one machine: a shard that hears of writes, copies what it lacks, and answers."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from time import monotonic
+
+import numpy as np
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.indexing import folders
+from hedgerow.cluster.indexing.copying import Copier
+from hedgerow.cluster.indexing.hearing import HearingFeed
+from hedgerow.cluster.indexing.protocol import (
+    Answers,
+    Crowd,
+    Found,
+    Probe,
+    Questions,
+    Rivals,
+)
+from hedgerow.errors import Unavailable
+from hedgerow.format.claims import Claims, Matches
+from hedgerow.format.segment import CLAIM
+from hedgerow.index import histories
+from hedgerow.index.feed import Log
+from hedgerow.index.shard import Shard, Written
+from hedgerow.index.slots import Slots
+from hedgerow.storage.objects import Absent
+from hedgerow.util.tasks import offload, spawn
+
+_MAX_LAG = 5000
+"""A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
+_WAIT_SECONDS = 5
+_FOLLOW_SECONDS = 0.1
+_IDLE_SECONDS = 1
+_CATCH_UP_SECONDS = 1
+_COPY_SECONDS = 600
+"""A shard that loses files copies them at most this often, since the copies may be damaged too."""
+
+logger = logging.getLogger(__name__)
+
+
+class Holding:
+    def __init__(self, peers: Peers, history: str, slots: Slots, log: Log) -> None:
+        self.folder = folders.prepare(peers.live.me, history, slots)
+        self.feed = HearingFeed(log, slots)
+        self.shard = Shard(self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._stop_copying)
+        self.shard.delete_others()
+        self._copier = Copier(peers, history, slots, self.shard, self.folder)
+        self._furthest = 0
+        self._may_copy = True
+        self._is_watched = asyncio.Event()
+
+    async def drop(self) -> None:
+        """Once `follow` has ended. A question in progress is answered from what it had, or fails."""
+        self.feed.close()
+        await self.shard.rebuild()
+        await asyncio.to_thread(histories.remove_all, self.folder)
+
+    async def follow(self) -> None:
+        """Keep up with the log between questions, so that the shard can take over from another zone's at once."""
+        warming, next_copy = None, 0.0
+        while True:
+            before = self.shard.position
+            try:
+                await self.shard.advance()
+            except Unavailable as error:
+                logger.warning("the index waits at segment %d: %s", before, error)
+            else:
+                position = self.shard.position
+                has_lost_files = self._furthest - position > _MAX_LAG
+                is_behind = self.feed.wanted - position > _MAX_LAG
+                self._may_copy |= self.feed.is_live and not is_behind
+                if (
+                    (not warming or has_lost_files or is_behind)
+                    and self._may_copy
+                    and monotonic() > next_copy
+                ):
+                    await self._copier.copy()
+                    next_copy = monotonic() + (_COPY_SECONDS if has_lost_files else _CATCH_UP_SECONDS)
+                warming = warming or spawn(self.shard.warm())
+            self._furthest = max(self._furthest, self.shard.position)
+            is_level = self.feed.is_live and self.shard.position >= self.feed.wanted
+            if (taken := self.shard.position - before) < 128 and is_level:
+                await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
+            elif taken <= 0:
+                await asyncio.sleep(_FOLLOW_SECONDS)
+
+    async def _pause(self, seconds: float) -> None:
+        """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._is_watched.wait()
+        self._is_watched.clear()
+
+    def watch(self) -> int:
+        """Its position."""
+        self._is_watched.set()
+        return self.shard.position
+
+    def _stop_copying(self) -> None:
+        """The others may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
+        self._furthest, self._may_copy = 0, False
+
+    async def answer(self, asked: Questions) -> Answers:
+        upto = max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
+        self._admit(upto)
+        written = [self._written(each) for each in asked.rivals]
+        await self._reach(upto)
+        met, found = await self.shard.answer(upto, written, [each.claims() for each in asked.probes])
+        return Answers(
+            met, [it and await _encode(it, probe) for it, probe in zip(found, asked.probes, strict=True)]
+        )
+
+    def _written(self, asked: Rivals) -> Written:
+        segment = asked.segment
+        self.feed.learn(asked.number, segment)
+        if asked.claims is not None:
+            self.feed.hear({segment.object: asked.claims})
+        if (packed := self.feed.heard(segment)) is None:
+            raise Absent("it has not heard those claims")
+        stored = np.frombuffer(packed, CLAIM)
+        return Written(
+            segment.object, Claims(stored["key"], stored["detail"], segment.claims_ids), asked.upto
+        )
+
+    async def crowd(self, asked: Crowd) -> Found:
+        self._admit((probe := asked.probe).upto)
+        await self._reach(probe.upto)
+        left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
+        return await _encode(await self.shard.crowd(probe.claims(), probe.upto, left_out), probe)
+
+    def _admit(self, upto: int) -> None:
+        self.feed.hurry(upto)
+        if upto - self.shard.position > _MAX_LAG:
+            raise Unavailable(f"the index is catching up: at segment {self.shard.position} of {upto}")
+
+    async def _reach(self, upto: int) -> None:
+        if upto <= self.shard.position:
+            return
+        try:
+            async with asyncio.timeout(_WAIT_SECONDS):
+                await self.shard.reach(upto)
+        except TimeoutError:
+            raise Unavailable(f"the index is slow to reach segment {upto}") from None
+
+
+async def _encode(found: Matches, asked: Probe) -> Found:
+    return await offload(found.addresses.nbytes, Found.of, found, asked.exact)

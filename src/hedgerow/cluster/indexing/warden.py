@@ -1,0 +1,109 @@
+"""Keeps three copies of each share on machines that answer. It acts in the `home` of the journal's leader."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.indexing.protocol import HELD, IS_MARKED
+from hedgerow.cluster.map import changes, shares
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.index.slots import Slots
+
+_ROUND_SECONDS = 1
+_SILENT_ROUNDS = 5
+"""Rounds are counted, and not seconds, so that a pause of the warden's own condemns nobody."""
+_STUCK_ROUNDS = 30
+"""For an index that gets nowhere on a machine that answers. Its process may be starting."""
+_STEADY_ROUNDS = 60
+_LAG_ROUNDS = 3
+"""A holder is whole if it has what the log had this long ago."""
+_START_SECONDS = 20
+"""The other machines may be starting too."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Watched:
+    is_marked: bool | None = None
+    positions: dict[Slots, int] = field(default_factory=dict)
+    silent_rounds: int = 0
+    stuck_rounds: int = 0
+    steady_rounds: int = _STEADY_ROUNDS
+
+    @property
+    def is_absent(self) -> bool:
+        return self.silent_rounds >= _SILENT_ROUNDS or self.stuck_rounds >= _STUCK_ROUNDS
+
+
+class Warden:
+    def __init__(
+        self, peers: Peers, is_leading: Callable[[], bool], logged: Callable[[], Awaitable[int]]
+    ) -> None:
+        """`logged` gives the number of the log's last segment."""
+        self._peers, self._live = peers, peers.live
+        self._is_leading = is_leading
+        self._logged = logged
+        self._ends: deque[int] = deque(maxlen=_LAG_ROUNDS)
+        self._watched: dict[str, _Watched] = {}
+
+    async def run(self) -> NoReturn:
+        now = asyncio.get_running_loop().time
+        started = now()
+        while True:
+            due = now() + _ROUND_SECONDS
+            if self._is_leading():
+                with suppress(Unavailable):
+                    await self._step(is_starting=now() - started < _START_SECONDS)
+            else:
+                self._watched.clear()
+                self._ends.clear()
+            await asyncio.sleep(due - now())
+
+    async def _step(self, is_starting: bool) -> None:
+        self._ends.append(await self._logged())
+        nodes = self._live.nodes
+        watched = self._watched = {id: self._watched.get(id) or _Watched() for id in nodes}
+        await asyncio.gather(*(self._watch(nodes[id], it) for id, it in watched.items()))
+        unheard = [it for it in watched.values() if it.is_marked is None]
+        if nodes.keys() != self._live.nodes.keys() or any(is_starting or not it.is_absent for it in unheard):
+            return
+        fitness = shares.Fitness(
+            {id for id, it in watched.items() if it.is_marked},
+            {id for id, it in watched.items() if it.is_absent},
+            {id for id, it in watched.items() if it.steady_rounds < _STEADY_ROUNDS},
+        )
+        old = self._live.map
+        new = shares.stepped(
+            old, fitness, lambda id, slots: watched[id].positions.get(slots, -1) >= self._ends[0]
+        )
+        if new != (old.index, old.next_index) and await self._live.commit(changes.with_index(old, *new)):
+            logger.info("the index is on %s", _described(self._live.map))
+
+    async def _watch(self, node: Node, it: _Watched) -> None:
+        before, it.positions = it.positions, {}
+        it.silent_rounds += 1
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_ROUND_SECONDS):
+                it.is_marked, it.silent_rounds = await IS_MARKED.call(self._peers, node, None), 0
+                if node.index:
+                    it.positions = await HELD.call(self._peers, node, None)
+        # One that is still copying shows no position until it has every slot.
+        owed = [share.slots for share in self._live.map.index if node.id in share.holders]
+        is_stuck = (node.index and not it.positions) or any(
+            before.get(slots, 0) == it.positions.get(slots, 0) < self._ends[0] for slots in owed
+        )
+        it.stuck_rounds = it.stuck_rounds + 1 if is_stuck else 0
+        it.steady_rounds = 0 if it.is_absent else it.steady_rounds + 1
+
+
+def _described(map: Map) -> str:
+    now, coming = (" | ".join(" ".join(it.holders) for it in each) for each in (map.index, map.next_index))
+    return f"{now}, and is being made on {coming}" if coming else now
