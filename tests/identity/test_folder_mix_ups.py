@@ -323,9 +323,7 @@ def with_the_index_of_a_copy(tmp_path, theirs):
 def rewrite_endings(path, ending):
     for file in path.glob(f"index/*/*{run.SUFFIX}"):
         opened, data = run.Run(file), file.read_bytes()
-        seed = int.from_bytes(data[:8], "little")
-        mapped = data.removesuffix(run.ending(opened.checkpoints, opened.roster, seed))
-        file.write_bytes(mapped + ending(opened, seed))
+        file.write_bytes(data[: opened.parts.ending] + ending(opened, opened.seed))
 
 
 @pytest.mark.parametrize("theirs", [4, 12], ids=["beside", "ahead"])
@@ -358,7 +356,12 @@ def believed(tmp_path):
         return await (await folders.open_folder(path)).log.read(1)
 
     right = np.array(list(map(checkpoint, asyncio.run(read()))))
-    rewrite_endings(path, lambda it, seed: run.ending(right[it.first - 1 : it.last], it.roster, seed))
+
+    def ending(it, seed):
+        checkpoints = it.checkpoints._replace(values=right[it.checkpoints.numbers - 1])
+        return run.ending(checkpoints, it.holes(), it.roster, seed)
+
+    rewrite_endings(path, ending)
     return path
 
 

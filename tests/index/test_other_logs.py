@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from test_shard import ModelLog, saved, settled, small  # noqa: F401
 
-from hedgerow.index import checkpoints
+from hedgerow.index import checkpoints, twins, witness
 from hedgerow.index.shard import Shard
 
 
@@ -64,6 +64,68 @@ def test_a_collection_alone_costs_no_file(tmp_path, collected):
 
     asyncio.run(main())
     assert not log.fetched
+
+
+async def with_holes_everywhere(folder, log, count):
+    index = Shard(folder, log)
+    for number in range(1, count + 50):
+        log.append(20)
+        if number % 7 == 0 and number < count:
+            log.gone.add(number)
+        await index.reach(number)
+        await settled()
+    return index
+
+
+def test_a_start_reads_as_little_of_an_old_log_as_of_a_young_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(witness, "SEGMENTS", 2)
+    monkeypatch.setattr(checkpoints, "KEPT", 5)
+    monkeypatch.setattr(twins, "KEPT_HOLDERS", 5)
+    log, reads = ModelLog(0), []
+    asyncio.run(with_holes_everywhere(tmp_path, log, 600))
+    read, runs = log.read, saved(tmp_path)
+    log.read = lambda *args: reads.append(args) or read(*args)
+
+    async def main():
+        await (index := Shard(tmp_path, log)).advance()
+        assert index.position == 640
+        assert len(reads) <= 2 * len(runs) + 1 < 20
+        await log.check(index, 649)
+        await settled()
+
+    asyncio.run(main())
+    assert {(len(each.checkpoints.numbers), len(each.roster.halves)) for each in runs} == {(5, 5)}
+
+
+@pytest.mark.parametrize("stays_open", [False, True])
+def test_a_witness_does_not_speak_for_a_store_that_was_put_back(tmp_path, monkeypatch, stays_open):
+    """It goes back to before a collection, after the witness was written or just before."""
+    monkeypatch.setattr(witness, "SEGMENTS", 2)
+    log = filled(ModelLog(0), 20)
+    read = log.read
+
+    async def with_other_objects(first, count):
+        entries = await read(first, count)
+        for entry in entries[max(0, 21 - first) :]:
+            entry.object = "f" + entry.object
+        return entries
+
+    async def main():
+        log.gone.add(7)
+        await log.check(index := Shard(tmp_path, log), 20)
+        await settled()
+        if stays_open:
+            log.gone.clear()
+        filled(log, 8)
+        await index.reach(28)
+        await settled()
+        assert (tmp_path / witness.NAME).exists()
+        if not stays_open:
+            log.gone, log.read = set(), with_other_objects
+        await log.check(Shard(tmp_path, log), 28)
+        await settled()
+
+    asyncio.run(main())
 
 
 def test_two_copies_of_a_store_may_share_a_folder_of_runs(tmp_path):

@@ -14,7 +14,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import _native
 from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims
 from hedgerow.format.segment import CLAIM
-from hedgerow.index import chain, cover, run, slots, table
+from hedgerow.index import chain, checkpoints, cover, run, slots, table, twins, witness
 from hedgerow.index.feed import Feed
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.shard import Shard
@@ -170,10 +170,14 @@ async def settled():
         await settled()
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(24))
 def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, monkeypatch, seed):
     """Meanwhile segments are repeated and collected, and with some seeds the shards change their slots."""
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1500)
+    if seed >= 16:
+        monkeypatch.setattr(twins, "KEPT_HOLDERS", 3)
+        monkeypatch.setattr(checkpoints, "KEPT", 2)
+        monkeypatch.setattr(witness, "SEGMENTS", 2)
 
     async def main():
         log = ModelLog(seed)
@@ -412,7 +416,7 @@ def test_a_file_of_0_5_0_is_not_called_damaged(tmp_path, caplog):
     made = log.save(tmp_path, 1, 1)
     data = made.path.read_bytes()
     made.path.unlink()
-    ending = len(run.ending(made.checkpoints, made.roster, 0))
+    ending = len(run.ending(made.checkpoints, made.holes(), made.roster, 0))
     made.path.with_suffix(".run3").write_bytes(data[:-ending] + made.roster.encode(0))
 
     async def main():

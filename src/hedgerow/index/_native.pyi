@@ -19,8 +19,10 @@ def add(
 ) -> list[tuple[int, bool]]:
     """Takes each one's packed claims, and `exact`. Gives how many were in its slots, and whether none had a match."""
 
-def open_run(file: int, first: int, last: int, slots: int, /) -> tuple[object, int, int, tuple[int, ...]]:
-    """The run, how many claims of ids and of values it holds, and its `run.Parts`."""
+def open_run(
+    file: int, first: int, last: int, slots: int, /
+) -> tuple[object, int, int, tuple[int, ...], int]:
+    """The run, how many claims of ids and of values it holds, its `run.Parts`, and the descriptor that it owns."""
 
 def new_guide(slots: int, ids_a_lane: int, /) -> object: ...
 def fill_lane(guide: object, lane: int, run: object, /) -> None: ...

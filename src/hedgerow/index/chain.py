@@ -7,8 +7,9 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, U64, Claims
+from hedgerow.format.claims import I64, NO_SEGMENTS, U64, Claims, distinct
 from hedgerow.index import _native
+from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.run import Damaged, Extent, Run, ending, new_seed
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
@@ -58,7 +59,7 @@ def has_holders(chain: Chain) -> bool:
     """
     needed = chain[-1].piece.roster.needed
     return not len(needed) or all(
-        piece.roster.has_all(wanted)
+        piece.has_claims_of(wanted)
         for piece, floor in chain
         if len(wanted := needed[slice(*needed.searchsorted((floor, piece.last + 1)))])
     )
@@ -149,14 +150,13 @@ def write(
     first, last = pieces[0].first, pieces[-1].last
     chain = list(map(Link, pieces, [first, *(piece.last + 1 for piece in pieces)]))
     roster = Roster.join([(piece.roster, floor) for piece, floor in chain])
-    checkpoints = np.concatenate(
-        [np.asarray(it.checkpoints, np.int64)[floor - it.first :] for it, floor in chain]
-    )
     dropped = b""
     if len(collected):
         collected = np.setdiff1d(collected, np.append(roster.without(collected).needed, needed))
         roster, dropped = roster.without(collected), np.bincount(collected - first).astype(bool).tobytes()
-        checkpoints[collected - first] = 0
+    earlier = [(piece.holes(), floor) for piece, floor in chain]
+    holes = distinct(np.concatenate([collected, *(each[each >= floor] for each, floor in earlier)]))
+    checkpoints = Checkpoints.join([(piece.checkpoints, floor) for piece, floor in chain], holes)
     seed = new_seed()
     scratch.unlink(missing_ok=True)  # ext4 writes a file out at once if it was truncated.
     try:
@@ -165,7 +165,7 @@ def write(
                 _native.write, slots, dropped, seed, file.fileno(), durable
             )
             file.seek(0, os.SEEK_END)
-            file.write(ending(checkpoints, roster, seed))
+            file.write(ending(checkpoints, holes, roster.shortened(needed), seed))
             file.flush()
             if durable:
                 os.fsync(file.fileno())

@@ -1,21 +1,25 @@
 """The tie between a run and the log from which it was made.
 
-A run has a checkpoint for each segment: the end of its object's name, or 0 if it was left out as collected. A segment's
-object is unique, so a log that has it at that number has the same entries before it too. It need not have erased the
-same ones, since the store may have been put back to before a collection. So each 0 is tested as well.
+A segment's checkpoint is the end of its object's name. The object is unique, so a log that has it at that number has
+the same entries before it too, and a run keeps only its newest checkpoints. That log need not have erased the same
+entries, since the store may have been put back to before a collection. So a run also lists its *holes*: the segments
+that it left out as collected.
 
 A negative checkpoint says that the run lacks the segment's claims, because its object was lost.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, NO_SEGMENTS, among, distinct
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Log
 from hedgerow.util.tasks import map_limited
 
+KEPT = 8192
+"""If all of a run's newest so many segments are collected, it is made again."""
 _STRETCH = 512
 """As many as lie in one object of the log."""
 _READS_AT_ONCE = 8
@@ -31,35 +35,63 @@ def of_lost(segment: Segment) -> int:
     return -(checkpoint(segment) | _CLAIMS_IDS * segment.claims_ids)
 
 
-def lacking(first: int, checkpoints: I64) -> dict[int, bool]:
-    """The lost ones among the segments from `first`, and whether each claims ids."""
-    return {
-        first + at: -int(checkpoints[at]) > _CLAIMS_IDS for at in np.flatnonzero(checkpoints < 0).tolist()
-    }
+def claims_ids(lost: int) -> bool:
+    return -lost > _CLAIMS_IDS
 
 
-async def agree(log: Log, first: int, checkpoints: I64) -> bool:
-    """Whether what was made from the segments with these checkpoints, from number `first`, is true of this log."""
-    last = first + len(checkpoints) - 1
+class Checkpoints(NamedTuple):
+    """Those of the newest segments that are no holes, and of all the lost, in order."""
 
-    async def compare(stretch: int) -> bool | None:
-        """None if the log has erased all of them."""
-        start, stop = max(first, stretch * _STRETCH), min(last + 1, (stretch + 1) * _STRETCH)
-        if len(entries := await _read(log, start, stop - start)) < stop - start:
+    numbers: I64
+    values: I64
+
+    @classmethod
+    def join(cls, parts: Sequence[tuple["Checkpoints", int]], holes: I64) -> "Checkpoints":
+        """Each part counts from the segment that is given with it."""
+        joined = np.hstack([np.stack(part)[:, part.numbers >= floor] for part, floor in parts])
+        numbers, values = joined[:, ~among(joined[0], holes)]
+        are_kept = values < 0
+        are_kept[-KEPT:] = True
+        return cls(numbers[are_kept], values[are_kept])
+
+    def lacking(self) -> dict[int, bool]:
+        """The lost segments, and whether each claims ids."""
+        return {number: claims_ids(value) for number, value in np.stack(self).T[self.values < 0].tolist()}
+
+    async def agree(self, log: Log, first: int, last: int) -> bool:
+        """Whether this log has the segments from `first` to `last` that these come from, or has erased them."""
+        for stretch in range(last // _STRETCH, first // _STRETCH - 1, -1):
+            start, stop = max(first, stretch * _STRETCH), min(last + 1, (stretch + 1) * _STRETCH)
+            if len(entries := await _read(log, start, stop - start)) < stop - start:
+                return False
+            if held := {number: it for number, it in enumerate(entries, start) if it}:
+                noted = dict(np.stack(self).T[slice(*self.numbers.searchsorted((start, stop)))].tolist())
+                known = [(noted[number], it) for number, it in held.items() if number in noted]
+                return max(held) in noted and all(its in (checkpoint(it), of_lost(it)) for its, it in known)
+        return True
+
+
+class Erasures:
+    """Those of a log. The runs of different slots have the same holes, so it remembers what it has found."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._found = NO_SEGMENTS
+
+    async def include(self, holes: I64) -> bool:
+        holes = holes[~among(holes, self._found)]
+
+        async def has_erased(stretch: int) -> bool:
+            bounds = holes.searchsorted((stretch * _STRETCH, (stretch + 1) * _STRETCH))
+            some = holes[slice(*bounds)].tolist()
+            entries = await _read(self._log, some[0], count := some[-1] + 1 - some[0])
+            return len(entries) == count and not any(entries[number - some[0]] for number in some)
+
+        if not all(await map_limited(has_erased, distinct(holes // _STRETCH).tolist(), _READS_AT_ONCE)):
             return False
-        noted = checkpoints[start - first : stop - first].tolist()
-        verdicts = [
-            its in (checkpoint(it), of_lost(it)) for it, its in zip(entries, noted, strict=True) if it
-        ]
-        return all(verdicts) if verdicts else None
-
-    stretch = last // _STRETCH
-    while (verdict := await compare(stretch)) is None and stretch > first // _STRETCH:
-        stretch -= 1
-    if verdict is False:
-        return False
-    with_holes = np.unique((first + np.flatnonzero(checkpoints == 0)) // _STRETCH)
-    return False not in await map_limited(compare, with_holes[with_holes < stretch].tolist(), _READS_AT_ONCE)
+        if len(holes):
+            self._found = np.sort(np.append(self._found, holes))
+        return True
 
 
 async def _read(log: Log, first: int, count: int) -> Sequence[Segment | None]:

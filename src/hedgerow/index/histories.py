@@ -3,11 +3,13 @@
 import re
 from pathlib import Path
 
-from hedgerow.index import run
+from hedgerow.index import run, witness
 from hedgerow.storage import own_files
 
 NAME = re.compile(r"[0-9a-f]{16}")
-_FILES = re.compile("|".join([run.NAME.pattern, run.OLD_NAME.pattern, r"(save|merge|copy)\.(lock|tmp)"]))
+_FILES = re.compile(
+    "|".join([run.NAME.pattern, run.OLD_NAME.pattern, witness.NAME, r"(save|merge|copy)\.(lock|tmp)"])
+)
 
 
 def remove_all(index: Path, but: str = "") -> None:

@@ -2,15 +2,17 @@
 
 import os
 import re
+import struct
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, NO_SEGMENTS, among
 from hedgerow.index import _native
-from hedgerow.index.checkpoints import lacking
+from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.slots import Slots
 from hedgerow.index.twins import Roster
 
@@ -22,6 +24,9 @@ OLD_NAME = re.compile(
     rf"[0-9]+-[0-9a-f-]+({'|'.join(map(re.escape, OLD_SUFFIXES))})|[0-9]+-[0-9a-f]+\.anchor"
 )
 NAME = re.compile(rf"([0-9]{{1,14}})-([0-9]{{1,14}})-([0-9a-f]{{8}}){SUFFIX}")
+
+_HEAD = struct.Struct("<4Q")
+"""Of the ending: the size and the checksum of the holes, and the sizes of the checkpoints and the roster."""
 
 
 class Extent(NamedTuple):
@@ -64,28 +69,61 @@ class Run:
                 opened = _native.open_run(file.fileno(), self.first, self.last, self.slots)
             except _native.Damaged:
                 raise Damaged(path) from None
-            self.native, self.id_count, self.value_count, starts = opened
-            self.size, self.parts = self.id_count + self.value_count, Parts(*starts)
-            file.seek(self.parts.ending)
-            rest, seed = file.readall(), _seed_of(file.fileno())
-        size = 8 + 8 * int.from_bytes(rest[:8], "little")
-        counted, encoded = rest[:size], rest[size:]
-        if not (roster := Roster.decode(encoded, xxh3_64_intdigest(counted, seed))):
+        self.native, self.id_count, self.value_count, starts, self._file = opened
+        self.size, self.parts = self.id_count + self.value_count, Parts(*starts)
+        self.seed = int.from_bytes(self._read(0, 8), "little")
+        """The random start of its header."""
+        head = self._read(self.parts.ending, _HEAD.size)
+        self._holes_bytes, self._holes_checksum, size, roster_bytes = _HEAD.unpack(head)
+        rest = self._read(self.parts.ending + _HEAD.size + self._holes_bytes, size + roster_bytes)
+        if not (roster := Roster.decode(rest[size:], xxh3_64_intdigest(head + rest[:size], self.seed))):
             raise Damaged(path)
         self.roster = roster
-        self.checkpoints: I64 = np.frombuffer(counted, np.int64)[1:]
-        self.lacking = lacking(self.first, self.checkpoints)
+        self.checkpoints = Checkpoints(*np.frombuffer(rest[:size], np.int64).reshape(2, -1))
+        self.lacking = self.checkpoints.lacking()
+        self.has_holes = bool(self._holes_bytes)
+        self._unlisted_holders = NO_SEGMENTS
+        """Those that are known to be here, though the roster has let them go."""
         self.lane: tuple[object, int] | tuple[()] = ()
         """Its guide and its place there, once it has one."""
 
     def holder(self, signature: bytes) -> int:
         return self.roster.holder(signature)
 
+    def holes(self) -> I64:
+        """They are read each time, since they are seldom needed. Raises `Damaged`."""
+        data = self._read(self.parts.ending + _HEAD.size, self._holes_bytes)
+        if xxh3_64_intdigest(data) != self._holes_checksum:
+            raise Damaged(self.path)
+        return np.frombuffer(data and zlib.decompress(data), np.int64).cumsum()
 
-def ending(checkpoints: I64, roster: Roster, seed: int) -> bytes:
-    """What follows the mapped part. The roster's checksum covers both."""
-    counted = np.append(len(checkpoints), checkpoints).tobytes()
-    return counted + roster.encode(xxh3_64_intdigest(counted, seed))
+    def has_claims_of(self, holders: I64) -> bool:
+        unlisted = self.roster.unlisted(holders)
+        if among(unlisted, self._unlisted_holders).all():
+            return True
+        try:
+            absent = [self.holes(), self.roster.twins[1], np.fromiter(self.lacking, np.int64)]
+        except Damaged:
+            return False
+        if np.isin(unlisted, np.concatenate(absent)).any():
+            return False
+        self._unlisted_holders = np.union1d(self._unlisted_holders, unlisted)
+        return True
+
+    def _read(self, offset: int, count: int) -> bytes:
+        """Damage can ask for any number of bytes."""
+        is_there = offset + count <= os.fstat(self._file).st_size
+        if not is_there or len(data := os.pread(self._file, count, offset)) < count:
+            raise Damaged(self.path)
+        return data
+
+
+def ending(checkpoints: Checkpoints, holes: I64, roster: Roster, seed: int) -> bytes:
+    """What follows the mapped part. The roster's checksum covers the head and the checkpoints too."""
+    packed = zlib.compress(np.diff(holes, prepend=0).tobytes(), 1) if len(holes) else b""
+    kept = np.stack(checkpoints).tobytes()
+    head = _HEAD.pack(len(packed), xxh3_64_intdigest(packed), len(kept), roster.encoded_bytes)
+    return head + packed + kept + roster.encode(xxh3_64_intdigest(head + kept, seed))
 
 
 class Damaged(Exception):
@@ -96,8 +134,3 @@ class Damaged(Exception):
 
 def new_seed() -> int:
     return int.from_bytes(os.urandom(8), "little")
-
-
-def _seed_of(file: int) -> int:
-    """The random start of the file's header."""
-    return int.from_bytes(os.pread(file, 8, 0), "little")

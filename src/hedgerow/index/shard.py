@@ -28,6 +28,7 @@ from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Arrival, Memtable
 from hedgerow.index.twins import Families, Signatures, signature
 from hedgerow.index.unions import Unions
+from hedgerow.index.witness import Witness
 from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
 from hedgerow.storage.objects import Bytes
@@ -101,6 +102,7 @@ class Shard(Index):
         self._signatures = Signatures()
         self._guides = Guides(slots)
         self._unions = Unions(slots, is_lasting)
+        self._witness = Witness(folder, feed.log)
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
@@ -110,7 +112,7 @@ class Shard(Index):
         for outdated in own_files.files(folder, run.OLD_NAME):
             self._unlink(outdated)
         if self._is_tied:
-            self._use(*self._open_files())
+            self._use_found(self._open_files())
 
     @property
     def position(self) -> int:
@@ -289,6 +291,8 @@ class Shard(Index):
             number += count
         if self._due_to_save():
             self._start(self._save)
+        if self._witness.is_due(self.position):
+            self._start(self._vouch)
         if self._is_lasting and self._wanted >= first and (now := monotonic()) - began > _SLOW_SECONDS:
             logger.warning(
                 "the index was slow from segment %d to %d: %.2f s for its disk, %.2f for the log,"
@@ -423,6 +427,13 @@ class Shard(Index):
         while self._unions.are_due:
             await self._unions.renew(self._runs.values())
 
+    async def _vouch(self) -> None:
+        with suppress(Unavailable):  # It is tried again with the next run.
+            if self._witness.is_due(self.position):
+                await self._witness.write(list(self._runs.values()))
+            if self._witness.lacks(runs := list(self._runs.values())):
+                await self._witness.expect(runs)
+
     async def _collected_in(self, merge: Merge) -> I64:
         first, last = merge.runs[0].first, merge.runs[-1].last
 
@@ -444,17 +455,24 @@ class Shard(Index):
 
     async def _adopt_files(self) -> None:
         """Use the folder's files that are of this log, and delete the others."""
-        families, sound = self._families, []
-        for each in self._open_files():
-            if self._is_checkpointed and not await checkpoints.agree(
-                self._feed.log, each.first, each.checkpoints
-            ):
+        families, found = self._families, self._open_files()
+        if self._is_checkpointed:
+            for each in await self._of_other_logs(found):
                 logger.info("the index's file %s was made from another log", each.path.name)
                 self._unlink(each.path)
-            else:
-                sound.append(each)
+                found.remove(each)
         if families is self._families:  # Otherwise it is being rebuilt.
-            self._use(*(each for each in sound if each.path not in self._runs))
+            self._use_found([each for each in found if each.path not in self._runs])
+
+    async def _of_other_logs(self, runs: list[Run]) -> list[Run]:
+        log, erasures = self._feed.log, checkpoints.Erasures(self._feed.log)
+        others = [each for each in runs if not await each.checkpoints.agree(log, each.first, each.last)]
+        for each in await self._witness.unvouched([each for each in runs if each not in others]):
+            with suppress(Damaged):
+                if await erasures.include(each.holes()):
+                    continue
+            others.append(each)
+        return others
 
     def _open_files(self) -> list[Run]:
         opened = []
@@ -469,16 +487,23 @@ class Shard(Index):
                 self._unlink(path)
         return opened
 
+    def _use_found(self, found: list[Run]) -> None:
+        """The twins of a run that it writes are known already. Those of different slots are mostly the same."""
+        for twins in {each.roster.twins.tobytes(): each.roster.twins for each in found}.values():
+            self._families.note(twins)
+        self._use(*found)
+
     def _use(self, *opened: Run) -> None:
         """Take in these runs, and delete those that others make redundant."""
         for each in opened:
             self._runs[each.path] = each
-            self._families.note(each.roster.twins)
             self._signatures.note_all(each.roster)
         useless = [self._runs.pop(each.path) for each in cover.redundant(self._slots, self._runs.values())]
         self._arrange()
         if opened and self._is_lasting:
             self._start(self._guide)
+        if self._is_checkpointed and self._witness.lacks(opened):
+            self._start(self._vouch)
         for each in useless:
             if self._keeps_spares and each.slots & ~self._slots:
                 self._spare.add(each.path)

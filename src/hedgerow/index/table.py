@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hedgerow.format.claims import I64
 from hedgerow.index import _native
-from hedgerow.index.checkpoints import lacking
+from hedgerow.index.checkpoints import Checkpoints, claims_ids
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.twins import Roster
 from hedgerow.storage.objects import Bytes
@@ -83,7 +84,8 @@ class Memtable:
         self._room = room or Room(FULL_CLAIMS, FULL_SEGMENTS)
         self.strangers: dict[str, int] = {}
         """By object, the segments whose claims were all new to it."""
-        self.checkpoints: list[int] = []
+        self._checkpoints: list[int] = []
+        """0 for a hole."""
         self.lacking: dict[int, bool] = {}
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
@@ -105,6 +107,17 @@ class Memtable:
     def roster(self) -> Roster:
         self._roster = self._roster or Roster.of(self._holders, self._twins)
         return self._roster
+
+    @property
+    def checkpoints(self) -> Checkpoints:
+        values = np.array(self._checkpoints, np.int64)
+        return Checkpoints(self.first + np.flatnonzero(values), values[values != 0])
+
+    def holes(self) -> I64:
+        return self.first + np.flatnonzero(np.array(self._checkpoints) == 0)
+
+    def has_claims_of(self, holders: I64) -> bool:
+        return not len(self.roster.unlisted(holders))
 
     def holder(self, signature: bytes) -> int:
         return self._holders.get(signature, 0)
@@ -128,9 +141,9 @@ class Memtable:
         ):
             self.size += added
             self.last += 1
-            self.checkpoints.append(checkpoint)
+            self._checkpoints.append(checkpoint)
             if checkpoint < 0:
-                self.lacking |= lacking(self.last, np.array([checkpoint]))
+                self.lacking[self.last] = claims_ids(checkpoint)
             if holder:
                 self._twins.append((holder, self.last))
             elif signature:

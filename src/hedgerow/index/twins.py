@@ -8,11 +8,13 @@ from functools import cached_property
 import numpy as np
 from xxhash import xxh3_64_digest
 
-from hedgerow.format.claims import I64, NO_TWINS, Matches, distinct
+from hedgerow.format.claims import I64, NO_TWINS, Matches, among, distinct
 from hedgerow.format.segment import Segment
 
 LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
+KEPT_HOLDERS = 1 << 14
+"""Of those in a run that have no twin yet, the newest. The first rerun of an older one adds its claims again."""
 _MARKS = 1 << 22
 _MANY_TWINS = 1024
 
@@ -54,6 +56,15 @@ class Roster:
         data = np.concatenate([[self._holders.size], self._holders.ravel(), self.twins.ravel()]).tobytes()
         return data + xxh3_64_digest(data, seed)
 
+    @property
+    def encoded_bytes(self) -> int:
+        return self._holders.nbytes + self.twins.nbytes + 16
+
+    def shortened(self, needed: I64) -> "Roster":
+        """With only the newest holders, those of its own twins, and these."""
+        kept = np.concatenate([self._numbers[-KEPT_HOLDERS:], self.needed, needed])
+        return Roster(np.ascontiguousarray(self._holders[:, np.isin(self._holders[2], kept)]), self.twins)
+
     def without(self, numbers: I64) -> "Roster":
         holders, twins = ~np.isin(self._holders[2], numbers), ~np.isin(self.twins[1], numbers)
         return Roster(np.ascontiguousarray(self._holders[:, holders]), self.twins[:, twins])
@@ -70,10 +81,8 @@ class Roster:
         """The holders of its twins, in order."""
         return distinct(self.twins[0])
 
-    def has_all(self, numbers: I64) -> bool:
-        return bool(
-            (self._numbers.searchsorted(numbers, "right") > self._numbers.searchsorted(numbers)).all()
-        )
+    def unlisted(self, holders: I64) -> I64:
+        return holders[~among(holders, self._numbers)]
 
     @cached_property
     def _numbers(self) -> I64:
@@ -104,40 +113,38 @@ class Families:
     """The twins of each holder, from all rosters. Twins stay twins, whatever happens to a file."""
 
     def __init__(self) -> None:
-        self._twins: dict[int, list[int]] = {}
         self._many = NO_TWINS
-        """Those that came many at once, as at a start, by holder. They take a tenth of the time and room there."""
-        self._holder_of = np.zeros(0, np.int64)
-        """By number: the holder last noted, so that rosters which repeat each other cost little."""
-        self._has_twins = np.zeros(0, bool)
-        """By number. The last is never set, and stands for all later ones."""
+        """By holder, and then by twin."""
+        self._twins: dict[int, set[int]] = {}
+        self._recent = 0
+        """How many have been noted there, since they last joined the others."""
+        self._has_twins = np.zeros(_MARKS, bool)
+        """A filter of the holders' numbers."""
 
     def __bool__(self) -> bool:
         return bool(self._twins or self._many.size)
 
     def note(self, twins: I64) -> None:
-        if (lacking := int(twins.max(initial=0)) + 2 - len(self._holder_of)) > 0:
-            more = 0, lacking + len(self._holder_of) // 2
-            self._holder_of, self._has_twins = np.pad(self._holder_of, more), np.pad(self._has_twins, more)
-        self._has_twins[twins[0]] = True
-        if np.count_nonzero(are_new := self._holder_of[twins[1]] == 0) >= _MANY_TWINS:
-            self._holder_of[twins[1, are_new]] = twins[0, are_new]
-            many = np.hstack([self._many, twins[:, are_new]])
-            self._many = many.take(many[0].argsort(kind="stable"), axis=1)
-        for holder, twin in twins[:, self._holder_of[twins[1]] != twins[0]].T.tolist():
-            if not self._holder_of[twin] or twin not in self._family(holder):
-                self._twins.setdefault(holder, []).append(twin)
-            self._holder_of[twin] = holder
+        self._has_twins[twins[0] % _MARKS] = True
+        self._recent += twins.shape[1]
+        if self._recent >= _MANY_TWINS + self._many.shape[1] // 8:
+            self._join(twins)
+            return
+        for holder, twin in twins.T.tolist():
+            self._twins.setdefault(holder, set()).add(twin)
 
     def forget(self, collected: I64) -> None:
-        collected = collected[collected < len(self._holder_of)]
-        if self._holder_of[collected].any():
+        if len(collected) and self:
             self._many = self._many.compress(~np.isin(self._many[1], collected), axis=1)
-        gone = set(collected.tolist())
-        for holder in self._twins.keys() & self._holder_of[collected].tolist():
-            self._twins[holder] = [twin for twin in self._twins[holder] if twin not in gone]
-            if not self._twins[holder]:
-                del self._twins[holder]
+            gone = set(collected.tolist())
+            self._twins = {holder: left for holder, twins in self._twins.items() if (left := twins - gone)}
+
+    def _join(self, twins: I64) -> None:
+        recent = [(holder, twin) for holder, family in self._twins.items() for twin in family]
+        many = np.hstack([self._many, twins, np.array(recent, np.int64).reshape(-1, 2).T])
+        many = many.take(np.lexsort(many[::-1]), axis=1)
+        self._many = many.compress(np.diff(many, prepend=0).any(axis=0), axis=1)
+        self._twins, self._recent = {}, 0
 
     def added_to(self, found: Matches) -> Matches:
         return found._replace(twins=self.of(np.append(found.numbers(), found.unlisted))) if self else found
@@ -154,20 +161,18 @@ class Families:
 
     def of(self, numbers: I64) -> I64:
         """The twins of these segments, as `Matches` has them."""
-        marked = distinct(numbers[self._has_twins.take(numbers, mode="clip")])
+        marked = distinct(numbers[self._has_twins[numbers & _MARKS - 1]])
         if not (found := {holder: family for holder in marked.tolist() if (family := self._family(holder))}):
             return NO_TWINS
         families = list(found.values())
         return np.stack([np.repeat(list(found), list(map(len, families))), np.concatenate(families)])
 
     def _family(self, holder: int) -> list[int]:
-        later = self._twins.get(holder, [])
-        if not self._many.size:
-            return later
-        holders = self._many[0].data
+        later, holders = self._twins.get(holder, ()), self._many[0].data
         if (start := bisect_left(holders, holder)) == len(holders) or holders[start] != holder:
-            return later
-        return [*self._many[1, start : bisect(holders, holder, start)].tolist(), *later]
+            return sorted(later)
+        earlier: list[int] = self._many[1, start : bisect(holders, holder, start)].tolist()
+        return sorted({*earlier, *later}) if later else earlier
 
 
 def _ordered(holders: I64) -> I64:

@@ -95,8 +95,8 @@ static PyObject *open_run(PyObject *self, PyObject *args) {
     int own = fcntl(file, F_DUPFD_CLOEXEC, 0);
     if (!succeeded(own < 0 ? FAILED : run_open(own, first, last, slots, &run), 0)) return close(own), NULL;
     for (int slot = 0; slot < SLOTS; slot++) ids += run->header.contents.counts[IDS][slot], values += run->header.contents.counts[VALUES][slot];
-    return Py_BuildValue("NKK(KKKKKK)", PyCapsule_New(run, RUN, free_run), ids, values, run->ids.tags_at, run->ids.entries_at,
-                         run->ids.spilled_at, run->values.entries_at, run->values.coverage_at, run->values.end);
+    return Py_BuildValue("NKK(KKKKKK)i", PyCapsule_New(run, RUN, free_run), ids, values, run->ids.tags_at, run->ids.entries_at,
+                         run->ids.spilled_at, run->values.entries_at, run->values.coverage_at, run->values.end, own);
 }
 
 static PyObject *new_guide(PyObject *self, PyObject *args) {
