@@ -12,43 +12,41 @@ from hedgerow.backup.checked import CheckedObjects
 from hedgerow.util.tasks import map_limited
 
 
-class Disk:
-    """What failed to be written turns to zeros when it leaves the cache."""
+@pytest.mark.parametrize("least_joined", [1, 64], ids=["joined", "apart"])
+def test_a_failed_sync_leaves_nothing_that_counts(store, tmp_path, monkeypatch, least_joined):  # noqa: F811
+    def fail(descriptor):
+        if "/incoming/" in os.readlink(f"/proc/self/fd/{descriptor}"):
+            raise OSError(errno.EIO, "the write failed")
 
-    def __init__(self, folder, monkeypatch):
-        self.fails = self.reports = False
-        self._folder, self._only_cached = folder, set()
-        monkeypatch.setattr(checked, "SYNCED_PUTS", 0)
-        monkeypatch.setattr(checked, "syncs_whole", lambda _: True)
-        monkeypatch.setattr(checked, "sync_file_system", self._sync)
-        monkeypatch.setattr(os, "posix_fadvise", lambda file, *_: self._drop(os.fstat(file).st_ino))
-
-    def drop_cache(self):
-        for inode in list(self._only_cached):
-            self._drop(inode)
-
-    def _sync(self, _):
-        if self.fails:
-            self._only_cached = {path.stat().st_ino for path in objects(self._folder).values()}
-            if self.reports:
-                raise OSError(errno.EIO, "the write failed")
-
-    def _drop(self, inode):
-        for path in objects(self._folder).values():
-            if inode in self._only_cached and path.stat().st_ino == inode:
-                self._only_cached.remove(inode)
-                path.write_bytes(bytes(path.stat().st_size))
+    monkeypatch.setattr(checked, "LEAST_JOINED", least_joined)
+    with monkeypatch.context() as patch, pytest.raises(hedgerow.Unavailable, match="the write failed"):
+        patch.setattr(os, "fsync", fail)
+        store.backup(tmp_path / "backup")
+    with pytest.raises(hedgerow.HedgerowError, match="never finished"):
+        hedgerow.restore(tmp_path / "backup", tmp_path / "early")
+    assert store.backup(tmp_path / "backup").objects == len(objects(tmp_path / "store"))
 
 
-@pytest.mark.parametrize("reports", [True, False], ids=["to the backup", "to another program"])
-def test_what_never_reached_the_disk_is_written_again(store, tmp_path, monkeypatch, reports):  # noqa: F811
-    disk = Disk(folder := tmp_path / "backup", monkeypatch)
-    disk.fails, disk.reports = True, reports
-    with pytest.raises(hedgerow.Unavailable):
+@pytest.mark.parametrize("least_joined", [1, 64], ids=["joined", "apart"])
+def test_what_never_reached_the_disk_is_written_again(store, tmp_path, monkeypatch, least_joined):  # noqa: F811
+    """The files of a failed run turn to zeros when they leave the cache."""
+
+    async def fail(*_):
+        raise hedgerow.Unavailable("the run was stopped")
+
+    def drop(inode):
+        if path := only_cached.pop(inode, None):
+            path.write_bytes(bytes(path.stat().st_size))
+
+    folder = tmp_path / "backup"
+    monkeypatch.setattr(checked, "LEAST_JOINED", least_joined)
+    with monkeypatch.context() as patch, pytest.raises(hedgerow.Unavailable):
+        patch.setattr(CheckedObjects, "put_mark", fail)
         store.backup(folder)
-    disk.fails = False
-    store.backup(folder)
-    disk.drop_cache()
+    only_cached = {path.stat().st_ino: path for path in folder.glob("objects/[0j]*/*")}
+    monkeypatch.setattr(os, "posix_fadvise", lambda file, *_: drop(os.fstat(file).st_ino))
+    assert store.backup(folder).objects == len(objects(tmp_path / "store"))
+    assert not only_cached
     hedgerow.restore(folder, tmp_path / "new")
     assert state(hedgerow.connect(tmp_path / "new")) == state(store)
 

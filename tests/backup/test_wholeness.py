@@ -1,7 +1,6 @@
 """A run that succeeds leaves a backup that restores, and that no more users can read than could read the store."""
 
 import asyncio
-import errno
 import os
 import stat
 from contextlib import suppress
@@ -13,7 +12,7 @@ from msgspec import DecodeError
 from test_backup import cycle, objects, state, store  # noqa: F401
 
 import hedgerow
-from hedgerow.backup import checked, passes
+from hedgerow.backup import passes
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.cli import main
 from hedgerow.format import pack
@@ -51,30 +50,6 @@ def test_a_repeated_restore_replaces_what_was_harmed(store, tmp_path, harm):  # 
     assert state(hedgerow.connect(new)) == state(store)
 
 
-def test_a_long_run_syncs_once_before_it_publishes_and_a_crash_costs_only_its_torn_files(
-    store,  # noqa: F811
-    tmp_path,
-    monkeypatch,
-):
-    def cut_the_power(path):
-        os.truncate(min(objects(folder).values()), 0)
-        raise OSError(errno.EIO, "the power failed")
-
-    folder, synced = tmp_path / "backup", []
-    monkeypatch.setattr(checked, "SYNCED_PUTS", 0)
-    monkeypatch.setattr(checked, "syncs_whole", lambda _: True)
-    monkeypatch.setattr(checked, "sync_file_system", cut_the_power)
-    with pytest.raises(hedgerow.Unavailable, match="the power failed"):
-        store.backup(folder)
-    with pytest.raises(hedgerow.HedgerowError, match="never finished"):
-        hedgerow.restore(folder, tmp_path / "early")
-    monkeypatch.setattr(checked, "sync_file_system", synced.append)
-    assert store.backup(folder).objects == 1
-    assert len(synced) == 1
-    hedgerow.restore(folder, tmp_path / "new")
-    assert state(hedgerow.connect(tmp_path / "new")) == state(store)
-
-
 def test_an_answer_of_large_objects_stops_early(tmp_path):
     async def read(size):
         held = FolderObjects(tmp_path)
@@ -100,7 +75,7 @@ def test_an_object_that_both_have_lost_fails_every_run(store, tmp_path):  # noqa
 def test_only_verify_reads_more_than_packs(store, tmp_path, monkeypatch):  # noqa: F811
     """Only its packs tell what a ref reaches, and all of that must be there before the refs are published.
 
-    So a run reads exactly those that are new, or all after a full collection, and none if nothing has changed.
+    So a run reads exactly those that are new or have been collected, and none if nothing has changed.
     """
 
     async def noting(self, name, span=None):
@@ -129,7 +104,8 @@ def test_only_verify_reads_more_than_packs(store, tmp_path, monkeypatch):  # noq
     assert run() == packs() - first
     store.delete_branch("open", force=True)
     store.gc()
-    assert run() == packs()
+    before = packs()
+    assert run() == before - packs() != set()
     assert not run()
     store.backup(folder, verify=True)
     assert read == objects(folder).keys()

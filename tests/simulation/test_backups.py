@@ -13,9 +13,10 @@ from world import EAGER_PARKING, MemoryRefs, Process, World, _Link, simulate
 
 from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Commit, RefOutcome
-from hedgerow.backup import contents, cut, passes, restoring, saving
+from hedgerow.backup import contents, cut, increments, passes, restoring, saving
 from hedgerow.collect import check
 from hedgerow.collect.routine import Collector
+from hedgerow.collect.sweep import Swept
 from hedgerow.errors import HedgerowError, NotFound, Unavailable, WrongStore
 from hedgerow.format import records
 from hedgerow.service import messages
@@ -193,7 +194,8 @@ async def _read_in_pages(refs):
         pytest.param(
             [
                 (Story, "collect_fully", lambda _: asyncio.sleep(0)),  # Alone, this passes: see above.
-                (cut.Cut, "collected_before", lambda self: self.epoch.number + 1),
+                (cut.Cut, "swept", lambda self: Swept(self.epoch.number)),
+                (increments, "dropped", lambda *_: asyncio.sleep(0, set())),
                 (passes._Pass, "is_new", lambda *_: False),
             ],
             id="skips open epochs",

@@ -119,14 +119,16 @@ def test_a_commit_is_copied_without_its_op_record(is_first, parking):
     simulate(0, story, parking)
 
 
-def test_a_held_segment_that_the_store_has_erased_leaves_the_last_backup():
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_held_segment_that_the_store_has_erased_leaves_the_last_backup(is_old):
     async def story(world):
         lab, folder = await Lab.open(world), beside(world, FolderRefs)
+        await lab.rounds(3 * is_old)
         await back_up(lambda: lab.subject, folder)
         backed_up = await commits_in(folder)
         await lab.history.add("main", {"erased": 1})
         end, _ = await keys.load(lab.other.engine.refs, records.LOG_END, 0)
-        await logparts.erase(lab.other.engine, [end])
+        await logparts.erase(lab.other.engine, [end := 1 if is_old else end])
         with pytest.raises(HedgerowError, match=f"needs segment {end}"):
             await back_up(lambda: lab.subject, folder)
         assert await commits_in(folder) == backed_up

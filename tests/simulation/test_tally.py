@@ -158,6 +158,8 @@ class Garden:
         await back_up(lambda: process, self.folder)
         copied = (packs | self.logged | logged) & self.folder.objects.stored.keys()
         assert copied == held_packs | held_segments
+        await back_up(lambda: process, fresh := beside(self.world, FolderRefs))
+        assert self.folder.objects.stored.keys() == fresh.objects.stored.keys()
 
 
 def run(seed):

@@ -30,8 +30,8 @@ def work(folder):
     main = store.snapshot("main")
     return len(main.get(main.scan(["id"]).read_all()["id"].to_pylist())), store.check().findings
 
-def back_up(to, synced_puts=512):
-    checked.SYNCED_PUTS = synced_puts
+def back_up(to, least_joined=64):
+    checked.LEAST_JOINED = least_joined
     return bool(hedgerow.connect(folder).backup(to))
 
 work(warm := f"{tempfile.gettempdir()}/warm-{os.getpid()}")  # Only root may be able to read the modules.
@@ -166,7 +166,7 @@ def test_a_long_backup_by_another_user_does_not_shut_the_team_out(machine, runne
         make(folder, 0o2770, TEAM)
     ada = machine.login(ADA, 0o002)
     assert ask(ada, f"{WORK}, back_up('{backup}'), {WORK}") == "((1, []), True, (2, []))"
-    assert machine.once(runner, 0o077, f"back_up('{backup}', synced_puts=0)") == "True"
+    assert machine.once(runner, 0o077, f"back_up('{backup}', least_joined=1)") == "True"
     assert ask(ada, f"hedgerow.connect('{backup}', timeout=0).check().findings") == "[]"
     assert ask(ada, f"{WORK}, back_up('{backup}')") == "((3, []), True)"
 

@@ -80,20 +80,24 @@ async def heads(
 class Walk:
     """It needs every object of the cut, except most of those that another cut, `base`, had.
 
-    Then no full collection may lie between the two, and each pack that is not new must have all its ancestors there.
-    Nothing else is assumed: the store may have gone back in time, and used the same epochs and numbers again.
+    Then each pack that is not new must have all its ancestors there, and `increments` must confirm the result: the
+    store may have gone back in time, and used the same epochs and numbers again.
     """
 
     def __init__(self, cut: Cut, base: Cut | None, copy: Copy) -> None:
         self._cut = cut
         self._base = base
         self._copy = copy
-        self._first_epoch = base.collected_before() if base else 0
-        """`base` had all the earlier packs that are not gone, and no later one is gone."""
-        self._packs, self._gone, self._others = Names(), Names(), Names()
-        self._gone.update(cut.condemned_packs())  # Those that others reach are needed after all.
+        self._swept = base.swept().epoch if base else 0
+        self._known = base.values if base else {}
+        self.old_packs: set[str] = set()
+        """Those of epochs that `base` had swept, which new records name. It should have had all that are not gone."""
+        self.replaced: dict[int, str] = {}
+        """The objects of the entries in the parts of the log that only `base` has."""
+        self._packs, self.gone, self._others = Names(), Names(), Names()
+        self.gone.update(cut.condemned_packs())  # Those that others reach are needed after all.
         self._erased: list[int] = []
-        self._named = lru_cache(1)(lambda epoch: self._packs.of(epoch) - self._gone.of(epoch))
+        self._named = lru_cache(1)(lambda epoch: self._packs.of(epoch) - self.gone.of(epoch))
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
         await self._copy.need([name])
@@ -141,7 +145,7 @@ class Walk:
         return self._cut.changed_from(self._base, *prefixes)
 
     async def _follow_log(self) -> list[Segment]:
-        """Returns the segments of the archive. Parts may overlap and disagree, so each one is read."""
+        """Returns the new segments of the archive. Parts may overlap and disagree, so each one is read."""
         parts = [decode(value, type=LogPart) for _, value in self._new(records.LOG)]
         await self._copy.need([part.entries for part in parts if isinstance(part.entries, str)])
         archive = {}
@@ -153,14 +157,19 @@ class Walk:
                     archive[number] = segment
                 else:
                     self._others.add(segment.object)
-        return list(archive.values())
+        for _, value in self._base.changed_from(self._cut, records.LOG) if self._base else ():
+            listed = await entries(self._copy, decode(value, type=LogPart))
+            self.replaced.update((number, segment.object) for number, segment in listed if segment)
+        return [segment for number, segment in archive.items() if self.replaced.get(number) != segment.object]
 
     def _note(self, settled: Iterable[tuple[str, bytes]]) -> None:
         for key, value in settled:
+            if self._known.get(key) == value:
+                continue
             if key.startswith(records.OP):
-                if (name := read_op(value)[0]) and epoch_of(name) >= self._first_epoch:
-                    self._packs.add(name)
+                if name := read_op(value)[0]:
+                    (self._packs if epoch_of(name) > self._swept else self.old_packs).add(name)
             elif key.startswith(records.GONE):
-                self._gone.add(key.removeprefix(records.GONE))
+                self.gone.add(key.removeprefix(records.GONE))
             elif key.startswith(records.LEDGER) and isinstance(held := decode(value, type=Ledger | str), str):
                 self._others.add(held)

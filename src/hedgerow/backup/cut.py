@@ -7,9 +7,9 @@ from typing import TypeAlias
 from blake3 import blake3
 from msgspec.structs import replace
 
-from hedgerow.api.outcomes import Collected
 from hedgerow.collect import full, keys
 from hedgerow.collect.sparing import GIVEN_UP, SPARED
+from hedgerow.collect.sweep import Swept
 from hedgerow.engine.landing.notices import RESERVED
 from hedgerow.errors import InvalidInput
 from hedgerow.format import check_version, records
@@ -97,14 +97,22 @@ class Cut:
         condemned = self.under(records.CONDEMNED)
         return [key.removeprefix(records.CONDEMNED) for key, kind in condemned if not kind]
 
-    def collected_before(self) -> int:
-        """The epoch with which the last full collection began."""
-        return decode(report, type=Collected).epoch if (report := self.values.get(keys.FULL_REPORT)) else 0
+    def swept(self) -> Swept:
+        return decode(self.values[keys.SWEPT], type=Swept) if keys.SWEPT in self.values else Swept()
 
-    def has_same_collections(self, other: "Cut") -> bool:
-        """Whether both have been through the same full collections, and neither is in the middle of one."""
-        is_collecting = keys.FULL in self.values or keys.FULL in other.values
-        return not is_collecting and self.values.get(keys.FULL_REPORT) == other.values.get(keys.FULL_REPORT)
+    @property
+    def is_deciding(self) -> bool:
+        """Whether a full collection may have done only a part of its deleting."""
+        return self.values.get(keys.FULL) == b""
+
+    def can_build_on(self, base: "Cut") -> bool:
+        """Before format 5, a full collection could erase one entry of an object that has two."""
+        if self is not self.original or self.is_deciding or base.is_deciding:
+            return False
+        is_undisturbed = self.values.get(keys.FULL_REPORT) == base.values.get(keys.FULL_REPORT)
+        return base.store.version >= 5 or (
+            self.store.version < 5 and is_undisturbed and keys.FULL not in self.values
+        )
 
     def fingerprint(self) -> bytes:
         return blake3(encode(self.original.values, order="sorted")).digest(16)

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import contents, garbage, lost_audio, protocol
+from hedgerow.backup import contents, garbage, increments, lost_audio, protocol
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect.ledger import Names
@@ -86,6 +86,8 @@ class Copier:
     passes: int = 0
     needed: Names = field(default_factory=Names)
     """By the last pass."""
+    dropped: set[str] | None = None
+    """If that pass built on an earlier cut, what is of no more use unless it was needed."""
     lost: int = 0
     lacked: int = 0
     """Those of the lost objects that the copy's commits still name."""
@@ -186,13 +188,23 @@ class _Pass:
     async def run(self, base: Cut | None) -> set[str]:
         """Returns the objects that the source could not give."""
         self._copier.passes += 1
-        self._copier.needed = Names()
         try:
-            await contents.Walk(self._cut, base, self).run()
+            if not (base and await self._build_on(base)):
+                self._copier.needed, self._copier.dropped = Names(), None
+                await contents.Walk(self._cut, None, self).run()
         except Lost as error:
             if not self._lost:
                 raise HedgerowError(f"{error}: `hedgerow backup --verify` repairs a backup") from None
         return self._lost
+
+    async def _build_on(self, base: Cut) -> bool:
+        """Whether that ends the pass."""
+        copier, walk = self._copier, contents.Walk(self._cut, base, self)
+        copier.needed = Names()
+        await walk.run()
+        if not self._lost:
+            copier.dropped = await increments.dropped(base, self._cut, walk, self, copier.lacking)
+        return bool(self._lost) or copier.dropped is not None
 
     async def without_lost(self) -> Cut | None:
         with suppress(Lost):  # Such as a part of the log, without which nothing can be told.

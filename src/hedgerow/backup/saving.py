@@ -1,11 +1,13 @@
 """Bringing a backup up to date. It changes from one whole cut to the next in a single transaction."""
 
-from collections.abc import Awaitable, Callable, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import lru_cache
+from itertools import groupby
 
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import contents, leftovers, operations
+from hedgerow.backup import leftovers, operations
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.contents import Readable
 from hedgerow.backup.cut import (
@@ -18,6 +20,7 @@ from hedgerow.backup.cut import (
     changes_between,
     read_all,
 )
+from hedgerow.backup.increments import Lacking
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect.ledger import Names
@@ -27,8 +30,8 @@ from hedgerow.format import marks, records
 from hedgerow.storage.objects import Absent, Bytes, Lost, Objects, Span, epoch_of
 from hedgerow.storage.refs import Refs
 
-Lacking = Callable[[Sequence[str]], Awaitable[list[str]]]
-
+_WALK_SECONDS = 1e-4
+"""About what following a whole cut takes, for each entry of its log."""
 _KEEP = "Keep it, and back up to a new folder"
 
 
@@ -51,7 +54,10 @@ async def save(
     cut, held = await copier.take_cut(), await read_all(refs)
     held.pop(CHECKED, None)
     base = Cut(held) if held.get(records.ROLE) == records.BACKUP else None
+    if folder:
+        folder.may_join = cut.store.version >= 5  # Earlier releases would open it, and miss those objects.
     if base:
+        cut = await _between_collections(copier, cut)
         with suppress(Lost):  # This only leaves the folder untouched. The test below decides.
             await _require_operations(base, cut, _Either(objects, source))
     if (base and UNTIDY in held) or held.get(records.ROLE) == records.UNFINISHED:
@@ -60,7 +66,7 @@ async def save(
     is_sound = await inspect() and UNTIDY not in held
 
     def base_for(cut: Cut) -> Cut | None:
-        return base if base and is_sound and cut is cut.original and cut.has_same_collections(base) else None
+        return base if base and is_sound and cut.can_build_on(base) else None
 
     cut = await copier.copy(cut, base_for)
     if base and copier.harm and not base.is_lacking:
@@ -75,14 +81,27 @@ async def save(
     notes = {LACKING: copier.harm, LACKING_OBJECTS: copier.lacked}
     noted = {key: str(value).encode() for key, value in notes.items() if value}
     await _publish(refs, objects, before, cut, {**_decided(cut, copier.needed), **noted})
-    if earlier := base_for(cut):
-        await _delete_tables(objects, earlier, cut)
-    else:
+    if copier.dropped is None:
         await _delete_all_but(objects, copier.needed)
-    # The next run must not build on a cut that was amended, nor on what only an earlier pass wanted.
-    if cut is cut.original and (not earlier or copier.passes == 1):
+    else:  # An earlier pass may have brought what the last did not need.
+        spare = groupby(sorted(copier.dropped | (copier.brought if copier.passes > 1 else set())), epoch_of)
+        await objects.delete(
+            [n for epoch, names in spare for n in sorted(set(names) - copier.needed.of(epoch))]
+        )
+    if folder:
+        await folder.join_loose()
+    if cut is cut.original:  # The next run must not build on one that was amended.
         await refs.commit({}, {UNTIDY: None})
     return copier.copied()
+
+
+async def _between_collections(copier: Copier, cut: Cut) -> Cut:
+    """No run builds on a cut in which a collection is deciding. So it waits for as long as that would cost."""
+    pause_seconds = 0.25
+    while cut.is_deciding and pause_seconds < _WALK_SECONDS * cut.log_end:
+        await asyncio.sleep(pause_seconds)
+        cut, pause_seconds = await copier.take_cut(), 2 * pause_seconds
+    return cut
 
 
 async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> Values:
@@ -116,12 +135,6 @@ def _decided(cut: Cut, needed: Names) -> Values:
         if name not in reached(epoch_of(name)):
             values[records.GONE + name] = b""
     return values
-
-
-async def _delete_tables(objects: Objects, base: Cut, cut: Cut) -> None:
-    if replaced := set(base.epoch.parked) - set(cut.epoch.parked):
-        kept = await contents.table_objects(objects, cut.epoch.parked)
-        await objects.delete(sorted(set(await contents.table_objects(objects, replaced)).difference(kept)))
 
 
 async def _delete_all_but(objects: Objects, needed: Names) -> None:

@@ -3,8 +3,8 @@
 from collections.abc import Mapping, Sequence
 
 from hedgerow.errors import Unauthorized
-from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
+from hedgerow.storage.joined import JoinedObjects
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import Guard
 
@@ -14,7 +14,7 @@ class SealedRefs(SqliteRefs):
         raise _refusal()
 
 
-class SealedObjects(FolderObjects):
+class SealedObjects(JoinedObjects):
     async def put(self, name: str, data: Bytes) -> None:
         raise _refusal()
 

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hedgerow.storage import rights
-from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.joined import JoinedObjects
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_bytes
 
@@ -24,7 +24,7 @@ _SPENT_BYTES = 1
 _PATH = "writer/ballast"
 
 
-class BallastedObjects(FolderObjects):
+class BallastedObjects(JoinedObjects):
     def __init__(self, store: Path) -> None:
         super().__init__(store / "objects")
         self._counting = threading.Lock()

@@ -24,8 +24,8 @@ from hedgerow.folder.opening import BACKUP_LOCK
 from hedgerow.folder.privacy import keep_private
 from hedgerow.index import histories
 from hedgerow.service import messages
-from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
+from hedgerow.storage.joined import JoinedObjects
 from hedgerow.storage.syncing import make_folder
 from hedgerow.util.threads import Pool
 
@@ -87,7 +87,7 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
             raise found.exception()
         return bool(found.missing - found.unrecorded or found.damaged)
 
-    held = FolderObjects(folder / "objects")
+    held = JoinedObjects(folder / "objects")
     with _exchanging(Session(str(folder), None, None, target.timeout)) as source, _exchanging(target) as send:
         copied = _run(restoring.restore(source, held, send, reopen, progress, is_harmed))
     target.call(messages.ListRefs("\U0010fffe", False))  # It answers once the store serves.
