@@ -36,9 +36,10 @@ class Disk:
     rows: dict
     batches: tuple = ()
     committed: Position = BLANK
+    voters: tuple = ()
 
     def load(self):
-        chain = Chain(self.position)
+        chain = Chain(self.position, self.voters)
         for batch in self.batches:
             chain.add(batch)
         chain.commit(self.committed)
@@ -46,12 +47,21 @@ class Disk:
 
     def with_snapshot(self, write):
         snapshot = write.snapshot
-        return Disk(self.standing, snapshot.position, snapshot.state) if snapshot else self
+        return (
+            Disk(self.standing, snapshot.position, snapshot.state, voters=snapshot.voters)
+            if snapshot
+            else self
+        )
 
     def after(self, write):
         disk = self.with_snapshot(write)
         return Disk(
-            write.standing, disk.position, disk.rows, (*disk.batches, *write.batches), write.committed
+            write.standing,
+            disk.position,
+            disk.rows,
+            (*disk.batches, *write.batches),
+            write.committed,
+            disk.voters,
         )
 
 
@@ -131,11 +141,16 @@ class World:
         before = self._acknowledged
         for _ in range(30):
             self.run(500)
-            members = [node.member for node in self.nodes.values()]
-            is_whole = all(m and m.replica.is_voter and m.applied.revision > before for m in members)
-            if is_whole and self._acknowledged > before:
+            if self._acknowledged > before and self._is_whole(before):
                 return True
         return False
+
+    def _is_whole(self, since):
+        return self._have_caught_up(self.zones, since)
+
+    def _have_caught_up(self, zones, since):
+        members = [node.member for node in self.nodes.values() if node.zone in zones]
+        return all(m and m.replica.is_voter and m.applied.revision > since for m in members)
 
     def leaders(self):
         return [node for node in self.nodes.values() if node.member and node.member.is_serving]
@@ -268,9 +283,9 @@ class World:
         match choose(self._faults):
             case "restart":
                 self._restart(node, length // 4)
-            case "harm" if len(self._bad_zones() | {node.zone}) <= len(self.zones) // 2:
+            case "harm" if self._may_harm(node):
                 self._restart(node, length // 4)
-                node.disk, node.is_bad = self._harmed(node), True
+                self._harm(node)
             case "pause":
                 node.paused_until = self.now + length
             case "isolate":
@@ -291,6 +306,12 @@ class World:
                 for each in nodes:
                     self._restart(each, self.random.randint(1, 50))
 
+    def _may_harm(self, node):
+        return len(self._bad_zones() | {node.zone}) <= len(self.zones) // 2
+
+    def _harm(self, node):
+        node.disk, node.is_bad = self._harmed(node), True
+
     def _bad_zones(self):
         return {node.zone for node in self.nodes.values() if node.is_bad}
 
@@ -305,7 +326,7 @@ class World:
             disk = node.disk
             standing = Standing(self.random.randint(0, disk.standing.promise), False, disk.standing.store)
             kept = disk.batches[: self.random.randint(0, len(disk.batches))]
-            return Disk(standing, disk.position, disk.rows, kept)
+            return Disk(standing, disk.position, disk.rows, kept, voters=disk.voters)
         return {"old": self.random.choice(node.backups), "empty": EMPTY, "foreign": FOREIGN}[kind]
 
     # Callers, and what they may see

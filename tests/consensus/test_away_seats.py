@@ -31,9 +31,12 @@ class Absences:
             return
         length = self.random.randint(300, 2500)
         self.at(length + self.random.choice([0, 100, 500]), self._part)
-        for zone in self.random.sample(self.zones, self.random.randint(1, len(self.zones) // 2)):
+        for zone in self._a_minority():
             for other in self.nodes:
                 self._cut[zone, other] = self._cut[other, zone] = self.now + length, False
+
+    def _a_minority(self):
+        return self.random.sample(self.zones, self.random.randint(1, len(self.zones) // 2))
 
     def _tick(self, node):
         if not self.is_calm and (sitting := node.member.replica.leadership):
@@ -49,8 +52,8 @@ class Absences:
         if (
             attempt
             and attempt.term
-            and len(attempt.reports) < len(self.zones)
-            and len(attempt._voters()) <= len(self.zones) // 2
+            and len(attempt.reports) < len(attempt._voters)
+            and len(attempt._seated()) <= len(attempt._voters) // 2
         ):
             self.seen["cold starts without a member"] += 1
         super()._synced(node, count)
@@ -200,8 +203,8 @@ def write_behind_a_vacancy_that_was_never_voted_for(story):
 TRAPS = {
     "one report that a member is away": (
         write_with_the_member_that_was_away,
-        "for name in sound - away for zone",
-        "for name in () for zone",
+        "for name in sound - away for it",
+        "for name in () for it",
     ),
     "one report of a vacant seat": (
         write_behind_a_vacancy_that_was_never_voted_for,

@@ -27,7 +27,7 @@ class Waiting:
     def __init__(self, relays, unreachable, refuses):
         self.unreachable, self.signs, self.asked = set(unreachable), Counter(), 0
         self._refuses = refuses
-        self._reach = Reach(self, list(relays))
+        self._reach = Reach(self, lambda: list(relays))
         self._working = {Request(name, self.signs): (0.0, 0.0) for name in ("Merge", "Status")}
 
     async def call(self, relay, *_):

@@ -1,6 +1,7 @@
 """Whether this node is cut off from the others, as against waiting for refs that are slow for everyone."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
 
@@ -17,7 +18,7 @@ _FRESH_SECONDS = 0.25
 class Reach:
     """An answer from the refs proves that we reach a majority. Without one, the members themselves are asked."""
 
-    def __init__(self, peers: Peers, members: list[Node]) -> None:
+    def __init__(self, peers: Peers, members: Callable[[], list[Node]]) -> None:
         self._peers = peers
         self._members = members
         self._proved_at = self._doubted_at = 0.0
@@ -34,8 +35,8 @@ class Reach:
         return is_lost
 
     async def _ask_around(self) -> None:
-        lacking = majority(self._members)
-        calls = [spawn(ALIVE.call(self._peers, member, None)) for member in self._members]
+        calls = [spawn(ALIVE.call(self._peers, member, None)) for member in self._members()]
+        lacking = majority(calls)
         try:
             for call in asyncio.as_completed(calls):
                 with suppress(Unavailable):

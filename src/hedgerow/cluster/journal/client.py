@@ -26,9 +26,12 @@ from hedgerow.cluster.journal.protocol import (
     NOT_LEADING,
     SCAN,
     STATUS,
+    VOTING,
     LeaderMethod,
     Status,
+    Voting,
 )
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.hedging import first_answer
@@ -51,18 +54,20 @@ _encode = msgpack.encode
 class JournalRefs:
     def __init__(self, cluster: Cluster, peers: Peers, me: Node | None = None) -> None:
         self._peers = peers
-        self._is_large = bool(me and sum(node.cores for node in cluster.zones()[me.zone]) >= _LARGE_CORES)
-        self._members = cluster.members()
-        ranked = peers.ranked(me.name if me else "", self._members)
-        self._nearest = sorted(ranked, key=lambda node: not me or node.zone != me.zone)
+        self._me = me
+        self._followers = peers.live.derived(self._nearest_first)
         self._leader: Node | None = None
         self._search: asyncio.Task[None] | None = None
         self._missed_at = -inf
         """When a member last named a leader that does not answer this process."""
         self._calls = 0
         self._is_watched = False
-        self.reach = Reach(peers, self._members)
+        self.reach = Reach(peers, peers.live.voters)
         peers.on_suspicion.append(self._suspect)
+
+    @property
+    def _members(self) -> list[Node]:
+        return self._peers.live.voters()
 
     @property
     def leader(self) -> Node | None:
@@ -86,6 +91,9 @@ class JournalRefs:
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It is sent once only: a second try would report a failed guard if the first had been applied."""
         return await self.call(COMMIT, (guards, changes), 1)
+
+    async def voting(self) -> Voting:
+        return await self.call(VOTING, None)
 
     async def lives(self) -> list[Life | None]:
         async def ask(node: Node) -> Life | None:
@@ -121,8 +129,8 @@ class JournalRefs:
 
     async def call_a_follower(self, method: LeaderMethod[Request, Answer], request: Request) -> Answer:
         """For facts that never change. The leader is asked if the cluster is small, or the follower slow or behind."""
-        followers = [node for node in self._nearest if node is not self._leader]
-        if not (self._is_large and followers):
+        followers = [node for node in self._followers() if node != self._leader]
+        if not followers:
             return await self.call(method, request)
 
         async def ask() -> Answer:
@@ -153,7 +161,7 @@ class JournalRefs:
                 except Unavailable as error:
                     if not isinstance(error, Declined):
                         doubt = doubt or error
-                    if len(tried) == len(self._members):
+                    if set(tried).issuperset(self._members):
                         raise doubt or error from None
                 else:
                     if answer is None and doubt:
@@ -166,9 +174,19 @@ class JournalRefs:
         leader, peers = self._leader or await self._find(), self._peers
         if not (leader in tried or peers.is_suspect(leader, "home") or peers.is_avoided(leader, "home")):
             return leader
-        return peers.healthy_first((node for node in (leader, *self._members) if node not in tried), "home")[
-            0
-        ]
+        untried = [node for node in (leader, *self._members) if node not in tried]
+        return peers.healthy_first(untried or [leader], "home")[0]
+
+    def _nearest_first(self, _: Map) -> list[Node]:
+        """The members to ask in the leader's place. A small cluster has none."""
+        live = self._peers.live
+        zone = live.me.zone
+        if (
+            not self._me
+            or sum(it.cores for it in live.active() if it.storage and it.zone == zone) < _LARGE_CORES
+        ):
+            return []
+        return sorted(self._peers.ranked(self._me.name, self._members), key=lambda node: node.zone != zone)
 
     def _begin_call(self) -> None:
         self._calls += 1
@@ -219,7 +237,11 @@ class JournalRefs:
 
     async def _ask_around(self) -> None:
         known = self._leader
-        asks = [spawn(self._await_lead(node)) for node in self._members if node is not known]
+        live = self._peers.live
+        ids = dict.fromkeys((*live.map.voters, *live.map.wanted_voters()))
+        asks = [spawn(self._await_lead(node)) for node in map(live.node, ids) if node != known]
+        if not asks:
+            return await asyncio.sleep(_RETRY_SECONDS)
         try:
             wait = partial(asyncio.wait, asks, timeout=_SEARCH_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             done, _ = await wait()
@@ -246,11 +268,13 @@ class JournalRefs:
         return await self._peers.call(node, "journal", LEADS.name, _encode(None)) != NOT_LEADING
 
     async def _unknown_leader_of(self, node: Node) -> Node | None:
-        """The leader may have been replaced or moved since this process read the cluster file."""
+        """The leader may have been added or moved since this process's map."""
         leader = await LEADER.call(self._peers, node, None)
         if leader and self._peers.is_suspect(leader, "journal"):
             self._missed_at = monotonic()
-        known = {each.address("journal") for each in (*self._members, self._leader) if each}
+        known = {
+            each.address("journal") for each in (*self._members, self._leader) if each == leader and each
+        }
         return leader if leader and leader.address("journal") not in known else None
 
 
@@ -263,14 +287,15 @@ async def recover(cluster: Cluster, peers: Peers, without: Collection[str], salv
 
     With `salvage` it takes the best journal even if the sound ones are a minority.
     """
-    present = [node for node in cluster.members() if node.name not in without]
-    absent = frozenset(node.zone for node in cluster.members() if node not in present)
+    present = [node for node in peers.live.voters() if node.name not in without]
+    absent = frozenset(node.id for node in peers.live.voters() if node not in present)
     statuses = await asyncio.gather(*(ask_status(peers, node) for node in present))
     if salvage and len(stores := {status.store for status in statuses} - {""}) > 1:
         raise InvalidInput(
             f"the journals are of different stores, {' and '.join(sorted(stores))}: move the wrong ones away"
         )
-    await asyncio.gather(*(ALLOW.call(peers, node, Order(absent, salvage)) for node in present))
+    order = Order(absent, salvage, tuple(sorted(peers.live.map.voters)) if salvage else ())
+    await asyncio.gather(*(ALLOW.call(peers, node, order) for node in present))
     deadline = monotonic() + _RECOVERY_SECONDS
     while not any(status.state == "leading" for status in statuses):
         reason = next((status.waiting_for for status in statuses if status.waiting_for), "a leader")

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from msgspec import msgpack
 
-from hedgerow.cluster.journal.consensus.chain import Batch, Position
+from hedgerow.cluster.journal.consensus.chain import Batch, Position, Voters
 from hedgerow.cluster.journal.consensus.files import Files, Image
 from hedgerow.cluster.journal.consensus.key_map import View
 from hedgerow.cluster.journal.consensus.member import Member, store_id
@@ -61,7 +61,9 @@ class Disk:
             self._needs_repair = False
             standing, position, batches = self._state()
             rows = self._member.table.rows()
-            self._jobs.put(partial(self._files.replace_all, standing, position, rows, batches))
+            self._jobs.put(
+                partial(self._files.replace_all, standing, position, rows, batches, self._voters())
+            )
             write = Write(None, write.standing, [], write.committed, write.letters)
         self._jobs.put(write)
         self._written_at = self._ticks
@@ -101,6 +103,9 @@ class Disk:
         unapplied = replica.chain.between(applied, replica.chain.tail)
         return replica.standing, applied, unapplied
 
+    def _voters(self) -> Voters:
+        return self._member.replica.chain.change_at(self._member.applied).voters
+
     def _image(self) -> Image:
         """The loop encodes its pages between other work, and the thread that writes them waits for each."""
         table = self._member.table
@@ -113,7 +118,7 @@ class Disk:
             encoded.put(b"")
 
         spawn(encode(table.view()))
-        return Image(store_id(table), len(table), iter(encoded.get, b""))
+        return Image(store_id(table), len(table), iter(encoded.get, b""), self._voters())
 
     # In threads
 

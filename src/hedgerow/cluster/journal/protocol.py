@@ -8,7 +8,9 @@ import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.journal.consensus.election import Order
-from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.settings.config import Node, majority
+from hedgerow.errors import InvalidInput
 from hedgerow.storage.refs import Entry, Guard, Life
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
@@ -23,7 +25,7 @@ class Status(msgspec.Struct, frozen=True):
     state: State
     is_voter: bool
     leader: str | None
-    """A zone."""
+    """The id of its machine, as are those of `away` and `voters`."""
     term: int
     revision: int
     keys: int
@@ -35,19 +37,46 @@ class Status(msgspec.Struct, frozen=True):
     starved_share: float = 0
     segments: int = 0
     """The number of the last in the log."""
-    is_displaced: bool = False
-    """Whether the others take another machine for its zone's member."""
     life: Life | None = None
     bucket: str | None = None
     """Where its cluster file keeps the objects."""
     away: list[str] = []
-    """The zones whose seats it knows to be marked so."""
+    """The voters whose seats it knows to be marked so."""
+    voters: tuple[str, ...] = ()
+    """The latest in its journal."""
 
 
-class Greeting(msgspec.Struct, frozen=True):
-    sender: Node
-    seat: int
-    """The term of its zone's seat, as far as it knows. It is 0 for a new machine."""
+class Voting(msgspec.Struct, frozen=True):
+    """What the leader knows of the members, by id."""
+
+    voters: frozenset[str]
+    """Those in force."""
+    wanted: frozenset[str]
+    ready: frozenset[str]
+    """Those of either kind that answer, and keep up."""
+
+    @property
+    def waiting_for(self) -> str | None:
+        """Why the voters are not yet those that are wanted."""
+        if self.voters == self.wanted:
+            return None
+        if late := (self.wanted - self.voters or self.wanted) - self.ready:
+            return f"the journal on {', '.join(sorted(late))} to catch up"
+        return "the journal's voters to change"
+
+    def check(self, map: Map) -> None:
+        """Refuse a map whose voters would have no quorum. A newcomer is taken to be well."""
+        wanted = [it for it in map.machines if it.id in map.wanted_voters()]
+        down = [
+            it.name
+            for it in wanted
+            if it.id not in self.ready and (it.id in self.voters or it.state == "dead")
+        ]
+        if len(wanted) - len(down) < majority(wanted):
+            raise InvalidInput(
+                f"the journal would have no quorum: {len(wanted)} machines would vote, with {', '.join(down)} down. "
+                "Start, replace or retire those first"
+            )
 
 
 class LeaderMethod(Method[Request, Answer]):
@@ -62,12 +91,11 @@ SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
 """The pages are of one instant. They are in no order, and may go beyond the limit in keys."""
 COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
 LEADS = LeaderMethod[None, bool]("leads")
+VOTING = LeaderMethod[None, Voting]("voting")
 
 LETTER = "letter"
 """From one member to another. It has no answer."""
 LEADER = Method[None, Node | None]("journal", "leader")
-GREETING = Method[Greeting, Node | None]("journal", "greeting")
-"""It answers the machine that stands for the sender's zone, if that is another."""
 STATUS = Method[None, Status]("journal", "status")
 ALLOW = Method[Order, None]("journal", "allow")
 

@@ -43,7 +43,6 @@ class Service:
             LEADS.name: self._leads,
             **ALIVE.served_by(lambda _: asyncio.sleep(0)),
             **protocol.LEADER.served_by(self._leader),
-            **protocol.GREETING.served_by(self._greeting),
             **protocol.STATUS.served_by(self._status),
             **protocol.ALLOW.served_by(self._allow),
             **self._runner.transfers.handlers(),
@@ -53,13 +52,18 @@ class Service:
         return {protocol.LETTER: self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {GET.name: self._get, SCAN.name: self._scan, COMMIT.name: self._commit}
+        return {
+            GET.name: self._get,
+            SCAN.name: self._scan,
+            COMMIT.name: self._commit,
+            protocol.VOTING.name: self._voting,
+        }
 
     async def _leader(self, _: None) -> Node | None:
         return self._runner.leader()
 
-    async def _greeting(self, greeting: protocol.Greeting) -> Node | None:
-        return self._runner.on_greeting(greeting)
+    def _voting(self, _: bytes, reply: Reply) -> None:
+        self._read(lambda _: self._runner.membership.voting(), reply)
 
     def _get(self, body: bytes, reply: Reply) -> None:
         keys = GET.request_in(body)

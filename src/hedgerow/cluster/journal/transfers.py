@@ -31,9 +31,9 @@ logger = logging.getLogger(__name__)
 
 
 class Transfers:
-    def __init__(self, zone: str, peers: Peers, arrived: Callable[[str, Message], None]) -> None:
+    def __init__(self, me: str, peers: Peers, arrived: Callable[[str, Message], None]) -> None:
         self.receivers: set[Node] = set()
-        self._zone = zone
+        self._me = me
         self._peers = peers
         self._arrived = arrived
         self._name = b""
@@ -55,7 +55,7 @@ class Transfers:
                 if len(calls) >= _PAGES_AT_ONCE:
                     await calls.popleft()
             await asyncio.gather(*calls)
-            await _SNAPSHOT.call(self._peers, node, (name, count, self._zone, snapshot))
+            await _SNAPSHOT.call(self._peers, node, (name, count, self._me, snapshot))
             await asyncio.sleep(_REST_SECONDS)
         except Unavailable as error:
             logger.info("could not copy the journal to %s: %s", node.name, error)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, Position, Voters
 from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats
 
 _REPORT_TICKS = 5
@@ -18,6 +18,8 @@ class Order(NamedTuple):
     """Members that are off, and that it need not wait for."""
     salvage: bool = False
     """Whether to go on though the sound journals are a minority, which may lose acknowledged batches."""
+    voters: Voters = ()
+    """Those among whom to salvage. The best journal that is left may name others, which are gone."""
 
 
 def are_foreign(store: str, other: str) -> bool:
@@ -30,12 +32,16 @@ def _rank(report: Report) -> tuple[int, Position, int]:
 
 
 class Election:
-    def __init__(self, me: str, members: Sequence[str], order: Order, newcomer: str | None = None) -> None:
+    def __init__(self, me: str, voters: Sequence[str], order: Order, newcomer: str | None = None) -> None:
+        """`voters` are the latest in the candidate's own journal."""
         self.order = order
         self.newcomer = newcomer
         """For a sitting leader, the member for whose sake it wants a new term."""
         self.leaving: Seats = {}
         """Or the seats that it wants to vacate, or to mark as away."""
+        self.step: Voters | None = None
+        """Or the voters that it wants next."""
+        self.asked = [name for name in dict.fromkeys([*voters, newcomer or me]) if name != me]
         self.reports: dict[str, Report] = {}
         """Once the votes are asked, they no longer change."""
         self.term = 0
@@ -45,8 +51,9 @@ class Election:
         self.ticks = 0
         self._ready_ticks = 0
         self._me = me
-        self._members = members
-        self._majority = len(members) // 2 + 1
+        self._voters = voters
+        self._majority = len(voters) // 2 + 1
+        self._outdated_until = -1
         self._heard_at: dict[str, int] = {}
 
     def tick(self) -> None:
@@ -57,28 +64,39 @@ class Election:
             self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
 
     def hear(self, sender: str, report: Report) -> None:
-        if not self.term:
+        """One that is not asked has no say, but may prove that the candidate's voters are of the past."""
+        if self.term:
+            return
+        if sender == self._me or sender in self.asked:
             self.reports[sender], self._heard_at[sender] = report, self.ticks
+        else:
+            self.compare(report.store, report.committed)
+
+    def compare(self, store: str, committed: Position) -> None:
+        """A candidate that lacks what is known to be committed does not go on, whoever would vote for it."""
+        mine = self.reports[self._me]
+        if committed > mine.tail and not (are_foreign(store, mine.store) or self.order.salvage):
+            self._outdated_until = self.ticks + _REPORT_TICKS
 
     def highest_promise(self) -> int:
         return max(report.promise for report in self.reports.values())
 
     def seats(self) -> Seats:
-        """Those of the new term. Every life that has reported gets its zone's, and one that is leaving goes a step."""
-        seats, voters = self._latest_seats(), self._voters()
+        """Those of the new term. Every life that has reported gets one, and one that is leaving goes a step."""
+        seats, seated = self._latest_seats(), self._seated()
         for name, seat in self.leaving.items():
             if seats[name] == seat and name not in self.reports:
                 seats[name] = Seat(seat.term, AWAY) if seat.life == VACANT else Seat(self.term, VACANT)
         return seats | {
             name: Seat(self.term, report.life)
             for name, report in self.reports.items()
-            if report.life != seats[name].life and name not in voters
+            if report.life != seats[name].life and name not in seated
         }
 
     def could_win(self) -> bool:
         if self._me not in self.reports or (self.newcomer and self.newcomer not in self.reports):
             return False
-        return self._quorum()(self._me, self._backers(self._me))
+        return self.ticks > self._outdated_until and self._quorum()(self._me, self._backers(self._me))
 
     def is_its_turn(self, lost_leader: str | None) -> bool:
         """The best of those that could win goes first: at once if all are free, or else after a tick."""
@@ -110,11 +128,15 @@ class Election:
         return not self._quorum()(self._me, self.reports.keys() - self.refused | self.voted)
 
     def waiting_for(self) -> str:
+        if self._me not in self._voters:
+            return "a leader, since this member does not vote"
         if missing := [name for name in self._needed() if name not in self.reports]:
             return f"the journal's member in {', '.join(missing)}, since there is no quorum"
         if self._me in self.reports and not self._has_sound_majority():
-            lacking = sorted(set(self._members) - self._sound())
+            lacking = sorted(set(self._voters) - self._sound())
             return f"an intact journal of this store in {', '.join(lacking)}"
+        if self.ticks <= self._outdated_until:
+            return "a later journal than this, since the voters have changed"
         return "a leader to be elected"
 
     def _backers(self, candidate: str) -> set[str]:
@@ -126,30 +148,32 @@ class Election:
         }
 
     def _quorum(self) -> Callable[[str, set[str]], bool]:
-        """Whether a candidate wins with these votes: a majority of voters, or else everyone who is not away."""
-        voters, needed, may_start_cold = self._voters(), self._needed(), self._has_sound_majority()
+        """Whether a candidate wins with these votes: a majority from their seats, or else all who are not away."""
+        seated = self._seated().intersection(self._voters)
+        needed, may_start_cold = self._needed(), self._has_sound_majority()
 
         def is_quorum(candidate: str, names: set[str]) -> bool:
-            if candidate in voters and len(voters & names) >= self._majority:
+            if candidate in seated and len(seated & names) >= self._majority:
                 return True
-            return names.issuperset(needed) and may_start_cold
+            return candidate in self._voters and names.issuperset(needed) and may_start_cold
 
         return is_quorum
 
-    def _voters(self) -> set[str]:
+    def _seated(self) -> set[str]:
         seats = self._latest_seats()
         return {name for name, r in self.reports.items() if r.is_voter and r.seats[name] == seats[name]}
 
     def _latest_seats(self) -> Seats:
         store = self.reports[self._me].store
         known = [report.seats for report in self.reports.values() if not are_foreign(report.store, store)]
-        return {name: max(seats.get(name, NO_SEAT) for seats in known) for name in self._members}
+        names = sorted({*self._voters, *self.reports}.union(*known))
+        return {name: max(seats.get(name, NO_SEAT) for seats in known) for name in names}
 
     def _needed(self) -> list[str]:
         skipped = self.order.absent | self._away()
-        if len(skipped) >= self._majority:
+        if len(self._voters) - len(skipped) < self._majority:
             skipped = self.order.absent
-        return [name for name in self._members if name not in skipped]
+        return [name for name in self._voters if name not in skipped]
 
     def _away(self) -> set[str]:
         """Those that every sound member but themselves says are away. Had one been seated since, some would know."""
@@ -157,11 +181,11 @@ class Election:
         if len(sound) < self._majority:
             return set()
         said = {
-            name: {zone for zone, seat in self.reports[name].seats.items() if seat.life == AWAY}
+            name: {it for it in self._voters if self.reports[name].seats.get(it, NO_SEAT).life == AWAY}
             for name in sound
         }
         away: set[str] = set().union(*said.values())
-        while doubted := {zone for name in sound - away for zone in away - said[name]}:
+        while doubted := {it for name in sound - away for it in away - said[name]}:
             away -= doubted
         return away
 
@@ -172,4 +196,5 @@ class Election:
 
     def _sound(self) -> set[str]:
         store = self.reports[self._me].store
-        return {name for name, r in self.reports.items() if r.is_sound and not are_foreign(r.store, store)}
+        sound = {name for name, r in self.reports.items() if r.is_sound and not are_foreign(r.store, store)}
+        return sound.intersection(self._voters)

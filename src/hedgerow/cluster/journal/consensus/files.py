@@ -21,7 +21,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
 from hedgerow.cluster.journal.consensus.election import are_foreign
 from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
 from hedgerow.cluster.journal.consensus.key_map import Rows, pieces
@@ -45,6 +45,7 @@ class _Head(msgspec.Struct, frozen=True, array_like=True):
     store: str
     position: Position
     count: int
+    voters: Voters = ()
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True):
@@ -65,16 +66,18 @@ def pages(rows: Rows) -> Iterator[Rows]:
 
 
 class Image(NamedTuple):
-    """The map at one position."""
+    """The map and the voters at one position."""
 
     store: str
     rows: int
     pages: Iterable[bytes]
+    voters: Voters
 
     @classmethod
-    def of(cls, rows: Rows) -> "Image":
+    def of(cls, rows: Rows, voters: Voters = ()) -> "Image":
         """In pieces, each of which is quick to encode and to decode."""
-        return cls(store_id(rows), len(rows), (_encode(it) for page in pages(rows) for it in pieces(page)))
+        encoded = (_encode(it) for page in pages(rows) for it in pieces(page))
+        return cls(store_id(rows), len(rows), encoded, voters)
 
 
 def exists(folder: Path) -> bool:
@@ -130,8 +133,7 @@ class Files:
         try:
             if not checkpoints:
                 raise _Damage("there is no checkpoint")
-            position, rows = self._load_checkpoint(checkpoints[-1])
-            chain = Chain(position)
+            chain, rows = self._load_checkpoint(checkpoints[-1])
             for generation in range(checkpoints[-1], self._generation + 1):
                 last = self._load_batches(generation, chain)
         except (_Damage, OSError, ValueError) as error:
@@ -153,30 +155,33 @@ class Files:
             if snapshot := write.snapshot:
                 standing = writes[at - 1].standing if at else self._standing
                 is_sound = standing.is_sound and not are_foreign(standing.store, write.standing.store)
-                self.replace_all(
-                    replace(write.standing, is_sound=is_sound), snapshot.position, snapshot.state, []
-                )
+                standing = replace(write.standing, is_sound=is_sound)
+                self.replace_all(standing, snapshot.position, snapshot.state, [], snapshot.voters)
                 batches.clear()
             batches += write.batches
         self._append(_Record(writes[-1].standing, writes[-1].committed, batches))
 
-    def replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+    def replace_all(
+        self, standing: Standing, position: Position, rows: Rows, batches: list[Batch], voters: Voters = ()
+    ) -> None:
         """Put this journal in place of the one on disk, which stays whole until then.
 
         It begins again if a file or the folder is deleted under it.
         """
         for _ in range(_REPLACE_ATTEMPTS - 1):
             with suppress(FileNotFoundError):
-                return self._replace_all(standing, position, rows, batches)
-        return self._replace_all(standing, position, rows, batches)
+                return self._replace_all(standing, position, Image.of(rows, voters), batches)
+        return self._replace_all(standing, position, Image.of(rows, voters), batches)
 
-    def _replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+    def _replace_all(
+        self, standing: Standing, position: Position, image: Image, batches: list[Batch]
+    ) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_folder(self._folder.parent)
         self._generation = self._newest_generation()
         keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
         generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
-        self.finish_checkpoint(generation, position, Image.of(rows), keep)
+        self.finish_checkpoint(generation, position, image, keep)
         self._append(_Record(standing, position, []))
         self.damage = None
 
@@ -248,7 +253,7 @@ class Files:
             written = os.pwrite(self._descriptor, data, self._offset)
             data, self._offset = data[written:], self._offset + written
 
-    def _load_checkpoint(self, generation: int) -> tuple[Position, Rows]:
+    def _load_checkpoint(self, generation: int) -> tuple[Chain, Rows]:
         path = self._path(_CHECKPOINT, generation)
         payloads, self.checkpoint_bytes, _ = unframe(path.read_bytes())
         rows: Rows = {}
@@ -256,7 +261,7 @@ class Files:
             rows.update(_decode_page(page))
         if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
             raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
-        return head.position, rows
+        return Chain(head.position, head.voters), rows
 
     def _load_batches(self, generation: int, chain: Chain) -> bytes:
         """Returns its last record. Each earlier one was synced before the next was written."""

@@ -1,6 +1,6 @@
 """What the leader of one term knows of each member, and what it sends them."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Chain, Position
@@ -21,6 +21,7 @@ _WINDOW_BYTES = 3 << 20
 """No more is sent to a member while this much of what it was sent is not on its disk."""
 AWAY_TICKS = 300
 """A silent member keeps its seat this long. Until then, it makes a majority from the moment that it is back."""
+_READY_TICKS = 3
 
 
 @dataclass(slots=True)
@@ -33,18 +34,39 @@ class _Progress:
     """Only what a voter says counts towards `stored` and `round`."""
     round_sent: int = 0
     silence: int = 0
+    is_seated: bool = False
     is_due: bool = True
     stranded: Missed | None = None
 
 
 class Leadership:
-    def __init__(self, me: str, members: Sequence[str], term: int, seats: Seats, chain: Chain) -> None:
+    def __init__(self, me: str, voters: Sequence[str], term: int, seats: Seats, chain: Chain) -> None:
         self.term = term
+        self._me = me
         self._seats = seats
         self._chain = chain
-        self._majority = len(members) // 2 + 1
-        self._members = {name: _Progress(chain.tail, chain.tail) for name in members}
-        self._others = {name: progress for name, progress in self._members.items() if name != me}
+        self._majority = len(voters) // 2 + 1
+        self._voters = {name: _Progress(chain.tail, chain.tail) for name in voters}
+        self._others = {name: progress for name, progress in self._voters.items() if name != me}
+        self._learners: dict[str, _Progress] = {}
+
+    def teach(self, names: Set[str]) -> None:
+        """Those of them that are no voters get the committed batches, and count for nothing."""
+        start = self._chain.committed
+        self._learners = {
+            name: self._learners.get(name) or _Progress(start, start)
+            for name in sorted(names - self._voters.keys())
+        }
+
+    def ready(self) -> set[str]:
+        """The members that answer from their seats, have this term's opening batch, and keep up."""
+        chain = self._chain
+        return {
+            name
+            for name, it in (self._voters | self._learners).items()
+            if it.is_seated and it.silence <= _READY_TICKS and it.stored.term == self.term
+            if it.stored in chain and chain.bytes_between(it.stored, chain.committed) < _WINDOW_BYTES
+        }
 
     @property
     def is_established(self) -> bool:
@@ -59,12 +81,12 @@ class Leadership:
         return sorted([0, *(progress.silence for progress in self._others.values())])[self._majority - 1]
 
     def tick(self) -> None:
-        for progress in self._others.values():
+        for progress in (self._others | self._learners).values():
             progress.silence += 1
             progress.is_due = True
 
     def silences(self) -> dict[str, int]:
-        """In ticks, of the other members that have a seat."""
+        """In ticks, of the other voters that have a seat."""
         return {name: it.silence for name, it in self._others.items() if self._seats[name].life > 0}
 
     def give_up(self, name: str) -> None:
@@ -86,8 +108,9 @@ class Leadership:
         return self._seats.get(name, NO_SEAT).life == life
 
     def on_ack(self, sender: str, ack: Ack) -> None:
-        progress = self._members[sender]
-        progress.silence = 0
+        if not (progress := self._heard(sender)):
+            return
+        progress.is_seated = ack.is_voter
         if ack.stored and ack.stored > progress.settled:
             progress.settled, progress.sent = ack.stored, max(progress.sent, ack.stored)
         if not ack.is_voter:
@@ -95,13 +118,13 @@ class Leadership:
         progress.round = max(progress.round, ack.round)
         if ack.stored and ack.stored > progress.stored:
             progress.stored = ack.stored
-            held = sorted([each.stored for each in self._members.values()])[-self._majority]
+            held = sorted([each.stored for each in self._voters.values()])[-self._majority]
             if held.term == self.term:
                 self._chain.commit(held)
 
     def on_missed(self, sender: str, missed: Missed) -> None:
-        progress = self._members[sender]
-        progress.silence = 0
+        if not (progress := self._heard(sender)):
+            return
         if shared := [position for position in (missed.tail, missed.committed) if position in self._chain]:
             progress.sent = progress.settled = shared[0]
             progress.is_due = True
@@ -113,13 +136,14 @@ class Leadership:
         """At most one `Append` for each member."""
         chain = self._chain
         letters: list[Letter] = []
-        for name, progress in self._others.items():
+        for name, progress in (self._others | self._learners).items():
             if missed := progress.stranded:
                 progress.stranded = None
-                snapshot = Snapshot(self.term, missed.life, missed.committed, chain.committed, self._seats)
-                letters.append((name, snapshot))
+                letters.append((name, self._snapshot(missed)))
             after = progress.sent if progress.sent in chain else chain.committed
-            batches = chain.between(after, chain.tail, _APPEND_BYTES) if self._has_room(progress) else []
+            # One that alone had the batch which removes it could neither lead nor vote for another.
+            end = chain.tail if name in self._others else chain.committed
+            batches = chain.between(after, end, _APPEND_BYTES) if self._has_room(progress) else []
             if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
                 append = Append(self.term, after, tuple(batches), chain.committed, round_, self._seats)
                 letters.append((name, append))
@@ -127,6 +151,16 @@ class Leadership:
                 if batches:
                     progress.sent = batches[-1].end
         return letters
+
+    def _heard(self, name: str) -> _Progress | None:
+        if progress := self._voters.get(name) or self._learners.get(name):
+            progress.silence = 0
+        return progress
+
+    def _snapshot(self, missed: Missed) -> Snapshot:
+        position = self._chain.committed
+        voters = self._chain.change_at(position).voters
+        return Snapshot(self.term, missed.life, missed.committed, position, self._seats, voters=voters)
 
     def _has_room(self, progress: _Progress) -> bool:
         chain = self._chain

@@ -56,9 +56,9 @@ class _Reads:
 
 class Member:
     def __init__(
-        self, me: str, members: Sequence[str], life: int, saved: Saved, witness: Witness | None = None
+        self, me: str, founders: Sequence[str], life: int, saved: Saved, witness: Witness | None = None
     ) -> None:
-        self.replica = Replica(me, members, life, saved.standing, saved.chain, witness)
+        self.replica = Replica(me, founders, life, saved.standing, saved.chain, witness)
         self.table = KeyMap(saved.rows)
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None

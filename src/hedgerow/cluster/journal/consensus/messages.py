@@ -1,18 +1,18 @@
 """What members say to each other, and what they write. A message may be lost, repeated, or late by any time.
 
 A *life* is a random number that a member's process draws when it starts. Messages name lives where they must not
-outlast a restart. A zone may have several lives at once, on several machines, and a message for it may reach any.
+outlast a restart. A member may have several lives at once, as when its machine is cloned, and a message may reach any.
 """
 
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
-from hedgerow.cluster.journal.consensus.chain import Batch, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Position, Voters
 
 
 class Seat(NamedTuple):
-    """The one life that may vote for a zone, and the term that gave it that right. The later of two counts."""
+    """The one life that may vote for a member, and the term that gave it that right. The later of two counts."""
 
     term: int
     life: int
@@ -25,7 +25,7 @@ VACANT, AWAY = -2, -1
 The mark keeps the vacancy's term, so it counts before the vacancy, and never before a seat that was given since.
 """
 Seats: TypeAlias = dict[str, Seat]
-"""By zone. It is never changed in place."""
+"""By member. It is never changed in place. One that has left stays in it, so that no older seat can come back."""
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,6 +59,7 @@ class Report(_Message, frozen=True):
     """Whether it hears no leader, other than the member that asks."""
     seats: Seats
     handicap: int
+    committed: Position = BLANK
 
 
 class VoteRequest(_Message, frozen=True):
@@ -130,6 +131,8 @@ class Snapshot(_Message, frozen=True):
     seats: Seats
     state: Any = None
     """The map at `position`. A replica neither fills it in nor looks at it."""
+    voters: Voters = ()
+    """Those at `position`."""
 
 
 class Synced(_Message, frozen=True):

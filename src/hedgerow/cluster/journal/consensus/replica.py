@@ -54,7 +54,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import astuple, replace
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
 from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
 from hedgerow.cluster.journal.consensus.leadership import Leadership
 from hedgerow.cluster.journal.consensus.messages import (
@@ -76,6 +76,7 @@ from hedgerow.cluster.journal.consensus.messages import (
     VoteRequest,
     Write,
 )
+from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.journal.consensus.witness import Witness
 
 TICK_SECONDS = 0.1
@@ -85,6 +86,8 @@ UNFIT_TICKS = 10
 """The handicap of a member that should lead only if no other can."""
 _FREE_TICKS = 4
 _RESIGN_TICKS = 10
+_HAND_OVER_TICKS = 50
+"""A leader that is not wanted, and was elected again all the same, serves this long before it tries anew."""
 _ORDER_TICKS = 300
 _MOST_VOTING_TICKS = 48
 _SALVAGE_LEAP = 1 << 32
@@ -97,13 +100,18 @@ class Replica:
     def __init__(
         self,
         me: str,
-        members: Sequence[str],
+        founders: Sequence[str],
         life: int,
         standing: Standing,
         chain: Chain,
         witness: Witness | None = None,
     ) -> None:
+        """`founders` are the voters of a journal that has recorded none."""
         self.me = me
+        if founders and not chain.voters:  # Up to 0.6.0, seats were by zone.
+            standing = replace(
+                standing, seats={it: standing.seats[it] for it in founders if it in standing.seats}
+            )
         self.standing = standing
         self.chain = chain
         self.leader: str | None = None
@@ -113,7 +121,12 @@ class Replica:
         self.election: Election | None = None
         self.handicap = 0
         """How unfit it is to lead. It ranks below those with less, and waits so many more ticks for its turn."""
-        self._members = members
+        self.goal = Goal()
+        self.listening_ticks = 0
+        """It asks for no votes until so many have passed, in which later voters than it knows of can speak up."""
+        self.floor = BLANK
+        """What is known, from outside its disk, to be committed. With less, it asks for no votes."""
+        self._founders = tuple(sorted(founders))
         self._life = life
         self._witness = witness if witness and witness.vouches_for(standing, chain.tail) else Witness()
         self._seat = self._witness.seat
@@ -121,7 +134,8 @@ class Replica:
         self._silence = ELECTION_TIMEOUT_TICKS
         self._voting_ticks = ELECTION_TIMEOUT_TICKS
         self._order, self._order_ticks = Order(), 0
-        self._resigned_ticks = 0
+        self._resigned_ticks = -_HAND_OVER_TICKS
+        self._polled_back: set[str] = set()
         self._own_round = 0
         self._round = 0
         self._matched = BLANK
@@ -134,11 +148,16 @@ class Replica:
         """With `_snapshot` and `_batches`, the next `Write`."""
 
     @property
+    def voters(self) -> Voters:
+        return self.chain.voters or self._founders
+
+    @property
     def is_voter(self) -> bool:
+        """Whether it is in its seat, so that it counts wherever it is one of the voters."""
         return self._seat == self.known_seat(self.me)
 
-    def known_seat(self, zone: str) -> Seat:
-        return self.standing.seats.get(zone, NO_SEAT)
+    def known_seat(self, name: str) -> Seat:
+        return self.standing.seats.get(name, NO_SEAT)
 
     def receive(self, sender: str, message: Message) -> None:
         match message:
@@ -153,7 +172,7 @@ class Replica:
             case Snapshot():
                 self._on_snapshot(sender, message)
             case Poll():
-                self._letters.append((sender, self._report(sender)))
+                self._on_poll(sender)
             case Report():
                 self._on_report(sender, message)
             case VoteRequest():
@@ -165,13 +184,18 @@ class Replica:
         self._silence += 1
         self._order_ticks -= 1
         self._resigned_ticks -= 1
+        self.listening_ticks -= 1
+        self._polled_back.clear()
         if self.leadership:
+            self.leadership.teach(self.goal.wanted)
             self.leadership.tick()
             if self.leadership.silence() >= _RESIGN_TICKS:
                 self.resign()
         if self.election:
             self._tick_election(self.election)
-        elif self.leadership.leaving() if self.leadership else self._silence >= ELECTION_TIMEOUT_TICKS:
+        elif self.leadership:
+            self._govern(self.leadership)
+        elif self._silence >= ELECTION_TIMEOUT_TICKS:
             self._stand()
 
     def lose_leader(self) -> None:
@@ -190,10 +214,10 @@ class Replica:
         self._order, self._order_ticks = order, _ORDER_TICKS
         self._stand_down()
 
-    def propose(self, revision: int, body: bytes) -> Position:
+    def propose(self, revision: int, body: bytes, voters: Voters = ()) -> Position:
         assert self.leadership
         term = self.leadership.term
-        self._add(Batch.make(self.chain.tail, term, revision, body))
+        self._add(Batch.make(self.chain.tail, term, revision, body, voters))
         self._once_synced(self.me, Synced(term, self.chain.tail, True))
         return self.chain.tail
 
@@ -251,8 +275,8 @@ class Replica:
         if snapshot.position in self.chain:
             self.chain.commit(snapshot.position)
         elif (snapshot.life, snapshot.replaces) == (self._life, self.chain.committed):
-            self.chain, self._snapshot, self._batches = Chain(snapshot.position), snapshot, []
-            self._matched = BLANK
+            self.chain = Chain(snapshot.position, snapshot.voters)
+            self._snapshot, self._batches, self._matched = snapshot, [], BLANK
         else:
             return
         self._match(snapshot.position, False)
@@ -308,8 +332,21 @@ class Replica:
             leadership.on_ack(sender, ack)
             if ack.is_voter or not ack.stored or leadership.has_welcomed(sender, ack.life):
                 return
-        if not self.election:
+        if not self.election and (sender in self.voters or sender in self.goal.wanted):
             self._stand(newcomer=sender)
+
+    def _govern(self, leadership: Leadership) -> None:
+        """Move the voters a step towards the goal, and the seats of those that have gone."""
+        if not leadership.is_established:
+            return
+        goal, ready = self.goal, leadership.ready()
+        has_heir = not ready.isdisjoint(goal.wanted & set(self.voters))
+        if goal.spurns(self.me) and has_heir and self._resigned_ticks <= -_HAND_OVER_TICKS:
+            self.resign()
+        elif step := goal.step(self.voters, ready, self.me):
+            self._stand(min(set(step) - set(self.voters), default=None), step)
+        elif leadership.leaving():
+            self._stand()
 
     def _stand_down(self) -> None:
         self.reign, self.leader, self.leadership, self.election = 0, None, None, None
@@ -319,8 +356,17 @@ class Replica:
     def _report(self, asker: str) -> Report:
         is_free = self.leader in (None, asker) or (self.leader != self.me and self._silence >= _FREE_TICKS)
         promise, is_sound, store, seats = astuple(self.standing)
-        tail, handicap = self.chain.tail, max(self.handicap, self._resigned_ticks)
-        return Report(self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap)
+        handicap = max(self.handicap, self._resigned_ticks, *[UNFIT_TICKS] * self.goal.spurns(self.me))
+        tail, committed = self.chain.tail, self.chain.committed
+        return Report(
+            self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap, committed
+        )
+
+    def _on_poll(self, sender: str) -> None:
+        self._letters.append((sender, self._report(sender)))
+        if self.election and sender not in self.election.asked and sender not in self._polled_back:
+            self._polled_back.add(sender)
+            self._letters.append((sender, Poll()))
 
     def _on_report(self, sender: str, report: Report) -> None:
         if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
@@ -329,12 +375,13 @@ class Replica:
             self.election.hear(sender, report)
             self._consider(self.election)
 
-    def _stand(self, newcomer: str | None = None) -> None:
+    def _stand(self, newcomer: str | None = None, step: Voters | None = None) -> None:
         order = self._order if self._order_ticks > 0 else Order()
-        self.election = Election(self.me, self._members, order, newcomer)
+        self.election = Election(self.me, order.voters or self.voters, order, newcomer)
+        self.election.step = step
         self.election.leaving = self.leadership.leaving() if self.leadership else {}
         # Those who stood a moment earlier were told that this member still heard its leader.
-        self._letters += [(name, self._report(name)) for name in self._members if name != self.me]
+        self._letters += [(name, self._report(name)) for name in self.election.asked]
         self._poll(self.election)
 
     def _stand_anew(self) -> None:
@@ -343,7 +390,7 @@ class Replica:
         self._stand()
 
     def _poll(self, election: Election) -> None:
-        self._letters += [(name, Poll()) for name in self._members if name != self.me]
+        self._letters += [(name, Poll()) for name in election.asked]
         self._consider(election)
 
     def _tick_election(self, election: Election) -> None:
@@ -363,7 +410,8 @@ class Replica:
         if self.reign and not election.term and election.is_outdone():
             # A later term has been won. Those who still follow us would keep its members from a quorum.
             return self._stand_down()
-        if election.term or not election.could_win():
+        election.compare(self.standing.store, self.floor)
+        if election.term or (self.listening_ticks > 0 and not self.is_voter) or not election.could_win():
             return
         # A sitting leader serves until it asks for votes. The more it can ask, the less one slow disk matters.
         if (election.ticks or election.are_all_free()) if self.reign else election.is_its_turn(self.leader):
@@ -404,13 +452,14 @@ class Replica:
         if election.has_lost():
             self._stand_anew()
         elif election.has_won():
-            self.leadership = Leadership(
-                self.me, self._members, election.term, self.standing.seats, self.chain
-            )
+            voters = election.step or election.order.voters or self.voters
+            self.leadership = Leadership(self.me, voters, election.term, self.standing.seats, self.chain)
+            self.leadership.teach(self.goal.wanted)
             self.reign, self.election = self.reign or election.term, None
             self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
             self._mark_sound()
-            self.propose(self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage, b"")
+            revision = self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage
+            self.propose(revision, b"", voters if voters != self.chain.voters else ())
 
     # Writing
 

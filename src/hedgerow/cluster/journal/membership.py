@@ -1,0 +1,58 @@
+"""Ties the voters to the cluster's map, which says who is wanted, and is told who is in force."""
+
+from time import monotonic
+
+from hedgerow.cluster.journal.consensus.chain import Position
+from hedgerow.cluster.journal.consensus.key_map import Row
+from hedgerow.cluster.journal.consensus.member import Member
+from hedgerow.cluster.journal.consensus.steps import Goal
+from hedgerow.cluster.journal.protocol import Voting
+from hedgerow.cluster.map.changes import with_voters
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Map
+from hedgerow.storage.refs import MAP
+
+_READY_SECONDS = 1.0
+"""A leader forgets who is ready at each of its elections. Its callers are spared that."""
+
+
+class Membership:
+    def __init__(self, member: Member, live: LiveMap) -> None:
+        self._member = member
+        self._live = live
+        self._row: Row | None = None
+        self._map: Map | None = None
+        """The one in this journal, without its cells."""
+        self._ready_at: dict[str, float] = {}
+
+    def tick(self) -> None:
+        member, replica = self._member, self._member.replica
+        if (
+            term := self._live.map.voters_term
+        ):  # Nodes pass the map on to each other, so it outlasts an old disk.
+            replica.floor = Position(term, 0, b"")
+        if (row := member.table.get(MAP)) != self._row:
+            self._row, self._map = row, Map.decode(row[0]) if row else None
+            replica.goal = _goal(self._map) if self._map else Goal()
+        self._note_the_ready()
+        if member.is_serving and row and self._map:
+            since, voters = replica.chain.change_at(member.applied)
+            if set(voters) != set(self._map.voters):
+                told = with_voters(self._map, voters, since.term)
+                member.commit({MAP: row[1]}, {MAP: told.encode()}, lambda _: None)
+
+    def voting(self) -> Voting:
+        """For the leader."""
+        self._note_the_ready()
+        replica, oldest = self._member.replica, monotonic() - _READY_SECONDS
+        ready = frozenset(id for id, at in self._ready_at.items() if at > oldest)
+        voters = frozenset(replica.chain.change_at(self._member.applied).voters)
+        return Voting(voters, frozenset(replica.goal.wanted) or voters, ready)
+
+    def _note_the_ready(self) -> None:
+        if leadership := self._member.replica.leadership:
+            self._ready_at |= dict.fromkeys(leadership.ready(), monotonic())
+
+
+def _goal(map: Map) -> Goal:
+    return Goal(frozenset(map.wanted_voters()), {it.id: it.zone for it in map.machines})
