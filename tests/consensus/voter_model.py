@@ -12,7 +12,7 @@ is a committed term: `v` vacates the seats of the `a`, `a` marks them, and `n` d
 of the voters), `l` (lost elections), `f` (a member follows a term before it syncs anything), and `e` or `o` (one
 disk is emptied, or put back, and may recover).
 
-    python tests/consensus/voter_model.py MEMBERS PAST TERMS MOVES [RULE TO BREAK]
+    python tests/consensus/voter_model.py MEMBERS PAST TERMS MOVES [RULES TO BREAK]
 """
 
 import sys
@@ -28,6 +28,7 @@ RULES = {
     "as reported": "a member votes only if its whole standing is as it reported",
     "every report": "one report of a vacant seat does not let a cold start skip it",
     "seated majority": "a majority of the next voters have seats",
+    "own seats": "a candidate skips only those that it knows itself to be away, even if it is not sound",
     "one at a time": "a term adds or removes one voter at most",
     "established": "only a leader whose opening batch is committed changes the voters",
     "latest voters": "a candidate goes by the latest voters in its journal, committed or not",
@@ -73,10 +74,10 @@ class State(NamedTuple):
 
 
 class Model:
-    def __init__(self, members, past, terms, moves, broken=None):
+    def __init__(self, members, past, terms, moves, *broken):
         self.kinds, self.past, self.moves = sorted(members), past, moves
         self.last_term = 1 + len(past) + terms
-        self.keeps = {rule: rule != broken for rule in RULES}
+        self.keeps = {rule: rule not in broken for rule in RULES}
 
     def search(self):
         return search(self._start(), self._violation, self._steps)
@@ -116,20 +117,24 @@ class Model:
                 cases = [(LOST, better)]
             else:
                 writes = combinations(able, len(latest) // 2 + 1)
-                cases = [*((LOST, better.union(it)) for it in writes), (REUSED, better | knowing)]
+                cases = [
+                    *((LOST, better.union(it)) for it in writes),
+                    *[(REUSED, better | knowing)] * (term != last),
+                ]
             for wrong, refusing in cases:
-                if self._could_win(members, self._electors(state, term), refusing, latest):
+                if self._could_win(state, term, refusing, latest):
                     return wrong
         return None
 
-    def _could_win(self, members, voters, refusing, latest):
-        """Without those that would refuse, or with their disks harmed."""
+    def _could_win(self, state, term, refusing, latest):
+        """With a journal that ends in this term: without those that would refuse, or with their disks harmed."""
+        members, voters = state.members, self._electors(state, term)
         if any(
             _are_most(members, it, voters) for it in combinations(voters - refusing, len(voters) // 2 + 1)
         ):
             return True
         bad = {at for at in voters if members[at].is_bad}
-        for skipped in self._skippable(members, voters):
+        for skipped in self._skippable(state, term, voters):
             doubters = self._doubters(members, voters, skipped)
             harmed = bad | doubters | (refusing & voters - skipped)
             if 2 * len(harmed) < len(voters if self.keeps["past minority"] else latest):
@@ -144,9 +149,19 @@ class Model:
             )  # It need not know that the last two are committed.
         return _voters(state.members, term.number)
 
-    def _skippable(self, members, voters):
-        most = (len(voters) - 1) // 2
-        return [it for it in _subsets([at for at in voters if members[at].place >= 0]) if len(it) <= most]
+    def _skippable(self, state, term, voters):
+        """The candidate's seats are no earlier than those of its journal's last term."""
+
+        def may_say(place):
+            seats = [it.seats[place] for it in (*state.members, *state.won)]
+            return (
+                any(seat[1] < 0 and seat >= term.seats[place] for seat in seats)
+                or not self.keeps["own seats"]
+            )
+
+        places = {at: state.members[at].place for at in voters}
+        away = [at for at, place in places.items() if place >= 0 and may_say(place)]
+        return [it for it in _subsets(away) if 2 * len(it) < len(voters)]
 
     def _doubters(self, members, voters, skipped):
         """Those whose reports keep a cold start from skipping these."""
@@ -242,9 +257,7 @@ class Model:
             voters = self._electors(state, parent)
             for quorum in _subsets([at for at in voters if members[at].tail <= parent.number]):
                 voted = [members[at] for at in quorum]
-                if not (
-                    any(it.tail == parent.number for it in voted) and self._wins(members, voters, quorum)
-                ):
+                if not (any(it.tail == parent.number for it in voted) and self._wins(state, parent, quorum)):
                     continue
                 for number in range(max(it.promise for it in voted) + 1, self.last_term + 1):
                     for seats, following in product(
@@ -259,14 +272,15 @@ class Model:
                         term = Term(number, (*parent.journal, number), seats)
                         yield _state(after, (*state.won, term), state.harms)
 
-    def _wins(self, members, voters, quorum):
+    def _wins(self, state, term, quorum):
+        members, voters = state.members, self._electors(state, term)
         if _are_most(members, quorum, voters):
             return True
         skipped = voters - quorum
         is_covered = 2 * sum(members[at].is_bad for at in voters) < len(voters)
         return (
             is_covered
-            and skipped in self._skippable(members, voters)
+            and skipped in self._skippable(state, term, voters)
             and not self._doubters(members, voters, skipped)
         )
 

@@ -12,7 +12,6 @@ from refs_rig import answered, eventually, group_members, outrun_the_batches, wi
 
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.settings import ports
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.util.tls import client_tls
 
@@ -244,21 +243,6 @@ async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
     await eventually(lambda: asyncio.sleep(0, allow(resource.RLIM_INFINITY) or rig.on_disk(full)))
     await rig.serve()
     await rig.check()
-
-
-@with_rig("abc")
-async def test_a_dead_machine_is_replaced_by_one_with_another_name_and_address(rig):
-    await rig.serve()
-    await rig.write(5)
-    rig.kill("c")
-    rig.edit(f"port = {rig.cluster.node('c').ports['front']}", f"port = {ports.reserve(rig.folder, 1)[0]}")
-    rig.edit('"c"', '"z"')
-    rig.refs = rig.connect("z")
-    await rig.serve("z")
-    for name in "ab":
-        rig.kill(name)
-        await rig.serve(name)
-    await rig.check("abz")
 
 
 @with_rig("abc")

@@ -1,10 +1,10 @@
-"""Where a member reaches the others: by the cluster's map, or else by their own letters, as a newcomer must."""
+"""Where a member reaches the others: by the cluster's map, or by their own letters if they are new or have moved."""
 
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings.config import Node, ports_from
 
 
@@ -16,18 +16,21 @@ class Sender(NamedTuple):
 
 
 class Addresses:
-    def __init__(self, live: LiveMap) -> None:
-        self.mine = Sender(live.me.id, live.me.host, live.me.ports["front"])
-        self._live = live
-        self._strangers: dict[str, Node] = {}
+    def __init__(self, peers: Peers) -> None:
+        self._peers, self._live = peers, peers.live
+        self.mine = Sender(peers.live.me.id, peers.live.me.host, peers.live.me.ports["front"])
+        self._heard: dict[str, Sender] = {}
 
     def get(self, id: str) -> Node | None:
         """None for a machine that is retired, or has not been heard of."""
-        return self._live.nodes.get(id) or (None if self._live.map.machine(id) else self._strangers.get(id))
+        if (node := self._live.nodes.get(id)) and not self._peers.is_suspect(node, "journal"):
+            return node
+        if id not in self._heard or (not node and self._live.map.machine(id)):
+            return node
+        _, host, port = self._heard[id]
+        return replace(node or replace(self._live.me, name=id, id=id), host=host, ports=ports_from(port))
 
     def meet(self, sender: Sender) -> bool:
         """Returns whether to listen to it."""
-        id, host, port = sender
-        if id not in self._live.nodes:
-            self._strangers[id] = replace(self._live.me, name=id, id=id, host=host, ports=ports_from(port))
-        return self.get(id) is not None
+        self._heard[sender.id] = sender
+        return self.get(sender.id) is not None

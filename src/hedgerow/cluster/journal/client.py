@@ -183,7 +183,7 @@ class JournalRefs:
         zone = live.me.zone
         if (
             not self._me
-            or sum(it.cores for it in live.active() if it.storage and it.zone == zone) < _LARGE_CORES
+            or sum(self._me.cores for it in live.active() if it.storage and it.zone == zone) < _LARGE_CORES
         ):
             return []
         return sorted(self._peers.ranked(self._me.name, self._members), key=lambda node: node.zone != zone)

@@ -8,9 +8,7 @@ import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.journal.consensus.election import Order
-from hedgerow.cluster.map.record import Map
-from hedgerow.cluster.settings.config import Node, majority
-from hedgerow.errors import InvalidInput
+from hedgerow.cluster.settings.config import Node
 from hedgerow.storage.refs import Entry, Guard, Life
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
@@ -63,20 +61,6 @@ class Voting(msgspec.Struct, frozen=True):
         if late := (self.wanted - self.voters or self.wanted) - self.ready:
             return f"the journal on {', '.join(sorted(late))} to catch up"
         return "the journal's voters to change"
-
-    def check(self, map: Map) -> None:
-        """Refuse a map whose voters would have no quorum. A newcomer is taken to be well."""
-        wanted = [it for it in map.machines if it.id in map.wanted_voters()]
-        down = [
-            it.name
-            for it in wanted
-            if it.id not in self.ready and (it.id in self.voters or it.state == "dead")
-        ]
-        if len(wanted) - len(down) < majority(wanted):
-            raise InvalidInput(
-                f"the journal would have no quorum: {len(wanted)} machines would vote, with {', '.join(down)} down. "
-                "Start, replace or retire those first"
-            )
 
 
 class LeaderMethod(Method[Request, Answer]):

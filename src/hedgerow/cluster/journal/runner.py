@@ -47,7 +47,7 @@ class Runner:
     def __init__(self, cluster: Cluster, me: Node, peers: Peers, joining: Callable[[], None]) -> None:
         self._me = me
         self._bucket = cluster.bucket()
-        self._addresses = Addresses(peers.live)
+        self._addresses = Addresses(peers)
         self._peers = peers
         self._files, saved, self._is_unreadable = rereading.load(folder_of(me))
         self._witness = WitnessFile()

@@ -176,15 +176,15 @@ class Election:
         return [name for name in self._voters if name not in skipped]
 
     def _away(self) -> set[str]:
-        """Those that every sound member but themselves says are away. Had one been seated since, some would know."""
+        """Those that are away by the word of the candidate, and of every sound voter but themselves."""
         sound = self._sound() if self._me in self.reports else set()
         if len(sound) < self._majority:
             return set()
         said = {
             name: {it for it in self._voters if self.reports[name].seats.get(it, NO_SEAT).life == AWAY}
-            for name in sound
+            for name in {*sound, self._me}
         }
-        away: set[str] = set().union(*said.values())
+        away = set(said[self._me])
         while doubted := {it for name in sound - away for it in away - said[name]}:
             away -= doubted
         return away
