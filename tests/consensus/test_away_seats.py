@@ -203,8 +203,8 @@ def write_behind_a_vacancy_that_was_never_voted_for(story):
 TRAPS = {
     "one report that a member is away": (
         write_with_the_member_that_was_away,
-        "for name in sound - away for it",
-        "for name in () for it",
+        "away = set(said[self._me])",
+        "return set().union(*said.values())",
     ),
     "one report of a vacant seat": (
         write_behind_a_vacancy_that_was_never_voted_for,

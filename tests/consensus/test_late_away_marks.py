@@ -4,7 +4,9 @@ import dataclasses
 
 import msgspec
 from journal_world import EMPTY, FOUNDED
+from test_journal_simulation import plant
 
+from hedgerow.cluster.journal.consensus import election
 from hedgerow.cluster.journal.consensus.messages import AWAY, VACANT, Poll, Report, Vote, VoteRequest
 from hedgerow.cluster.journal.consensus.replica import Replica
 
@@ -109,7 +111,7 @@ def send_away(step):
     return dict(step.disks)
 
 
-def check_a_cold_start_with_a_late_report(step, report, old, heard):
+def check_a_cold_start_with_a_late_report(step, report, old, heard, monkeypatch):
     """A recovers in the term of its report. Then B and C are harmed, and only D has the last write."""
     assert step.drive("B", "ACD", lambda it: leads(it) and step.replicas["A"].is_voter)
     assert step.replicas["A"].standing.promise == report.promise
@@ -119,13 +121,16 @@ def check_a_cold_start_with_a_late_report(step, report, old, heard):
     assert step.drive("B", "CD", lambda it: it.chain.committed == write)
 
     step.restart_only(B=damaged, C=old["C"])
+    # B's damaged journal still knows of D's seat, which is the first guard. A's refusal is the second.
+    assert not step.drive("B", heard, asks_after_hearing(A=report), Poll | Report)
+    plant(monkeypatch, election, "away = set(said[self._me])", "away = set().union(*said.values())")
     assert step.drive("B", heard, asks_after_hearing(A=report), Poll | Report)
     assert not step.drive("B", "ACE", leads) or write in step.replicas["B"].chain
     step.lose_leader("ABCDE")
     assert step.drive("D", "ABCE", leads) and write in step.replicas["D"].chain
 
 
-def test_a_write_is_kept_though_a_member_reported_the_seats_of_a_rival():
+def test_a_write_is_kept_though_a_member_reported_the_seats_of_a_rival(monkeypatch):
     step, polls = Lockstep(), Poll | Report
     old = send_away(step)
     early = {name: step.replicas[name]._report("A") for name in "BC"}
@@ -140,10 +145,10 @@ def test_a_write_is_kept_though_a_member_reported_the_seats_of_a_rival():
     step.lose_leader("A")
     report = step.replicas["A"]._report("B")
     assert step.drive("B", "CD", leads)
-    check_a_cold_start_with_a_late_report(step, report, old, "CE")
+    check_a_cold_start_with_a_late_report(step, report, old, "CE", monkeypatch)
 
 
-def test_a_write_is_kept_though_a_member_reported_just_before_it_was_sound():
+def test_a_write_is_kept_though_a_member_reported_just_before_it_was_sound(monkeypatch):
     step = Lockstep()
     old = send_away(step)
     assert step.drive("B", "ACD", leads)
@@ -151,4 +156,4 @@ def test_a_write_is_kept_though_a_member_reported_just_before_it_was_sound():
     step.restart_only(A=EMPTY)
     step.lose_leader("BCD")
     assert step.drive("B", "ACD", lambda it: it.leadership, Poll | Report | VoteRequest | Vote)
-    check_a_cold_start_with_a_late_report(step, step.replicas["A"]._report("B"), old, "CDE")
+    check_a_cold_start_with_a_late_report(step, step.replicas["A"]._report("B"), old, "CDE", monkeypatch)

@@ -36,7 +36,6 @@ def test_it_finds_the_losses_that_take_five_members(bounds):
     [
         ("vva", "n", 1, "l", "every report"),
         ("vval", "va", 2, "s", "seated majority"),
-        ("vval", "va", 2, "s", "own seats"),
         *(
             ("vvvll", "n", 2, "s", rule)
             for rule in ("one at a time", "established", "latest voters", "past minority")

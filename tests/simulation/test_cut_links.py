@@ -35,7 +35,7 @@ class Network(peers_module.Peers):
     def __init__(self, folder):
         secrets.create(folder / "secrets", [])
         nodes = [
-            Node(name, name, name, str(folder / name), {"journal": 1, "home": 2, "blobs": 3}, 1)
+            Node(name, name, name, str(folder / name), {"front": 0, "journal": 1, "home": 2, "blobs": 3}, 1)
             for name in "abcde"
         ]
         self.cluster = Cluster(nodes, str(folder / "secrets"), False)
