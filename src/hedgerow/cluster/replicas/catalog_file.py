@@ -11,14 +11,15 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 from xxhash import xxh3_64_digest
 
-from hedgerow.cluster.replicas.messages import Cursor
-from hedgerow.cluster.replicas.names import RECORD, Names, without
+from hedgerow.cluster.replicas.messages import Cursor, Era
+from hedgerow.cluster.replicas.names import Entries, entries_in, joined, without
 from hedgerow.errors import Unavailable
 
 BATCH_NAMES = 4096
+_EDITION = 1
+"""It seeds the summary's checksum, so the catalog of an earlier release is made again."""
 
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -30,14 +31,17 @@ CREATE TABLE epochs (number INTEGER PRIMARY KEY, stamp, objects, misplaced, stor
 CREATE INDEX watched ON epochs (number) WHERE is_watched;
 CREATE INDEX unweighed ON epochs (number) WHERE NOT is_weighed;
 CREATE INDEX misplacing ON epochs (number) WHERE misplaced;
+CREATE TABLE sizes (epoch, name, bytes, PRIMARY KEY (epoch, name)) WITHOUT ROWID;
 """
-_SIZES = "CREATE TABLE IF NOT EXISTS sizes (epoch, name, bytes, PRIMARY KEY (epoch, name)) WITHOUT ROWID;"
-"""Of the objects that are files. A catalog of an earlier release lacks it."""
 
 
 class Summary(msgspec.Struct):
     id: str
-    layout: str
+    version: int = 0
+    """Of the map that the keeper follows. It has listed every put for an older layout, and drops nothing for an older map."""
+    era: Era = (0, 0)
+    uncounted_before: int = 0
+    """The epochs before this have their counts of the misplaced from an older layout."""
     feed_id: bytes = b""
     end: int = 0
     """The position of the last batch of names."""
@@ -47,7 +51,7 @@ class Summary(msgspec.Struct):
     takings: int = 0
     """How often the keeper has taken notes of changes."""
     followed: dict[str, Cursor] = {}
-    """For each other node, where the next start goes on in its feed."""
+    """For each other node, where the next start goes on in its feed, if that is in the same era."""
     objects: int = 0
     misplaced: int = 0
     stored_bytes: int = 0
@@ -73,24 +77,24 @@ class Reading:
 
     def saved_summary(self) -> Summary:
         data, checksum = self._db.execute("SELECT data, checksum FROM summary").fetchone() or (None, None)
-        return msgspec.msgpack.decode(_verified(0, data, checksum), type=Summary)
+        return msgspec.msgpack.decode(_verified(_EDITION, data, checksum), type=Summary)
 
-    def names(self, epoch: int) -> Names:
+    def entries(self, epoch: int) -> Entries:
         """In no order."""
-        batches = [names for _, names in self._batches("epoch = ?", epoch)]
-        return np.concatenate([np.empty(0, RECORD), *batches])
+        return joined(entries for _, entries in self._batches("epoch = ?", epoch))
 
-    def numbers(self) -> list[int]:
-        """Those of the epochs."""
-        return [number for (number,) in self._db.execute("SELECT number FROM epochs")]
+    def numbers(self, first: int = 0, last: int = 1 << 32) -> Iterator[int]:
+        """Those of the epochs, in order."""
+        query = "SELECT number FROM epochs WHERE number BETWEEN ? AND ? ORDER BY number"
+        return (number for (number,) in self._db.execute(query, [first, last]))
 
-    def batches_after(self, position: int) -> Iterator[tuple[int, Names]]:
+    def batches_after(self, position: int) -> Iterator[tuple[int, Entries]]:
         return self._batches("position > ?", position)
 
-    def _batches(self, condition: str, value: int) -> Iterator[tuple[int, Names]]:
+    def _batches(self, condition: str, value: int) -> Iterator[tuple[int, Entries]]:
         query = f"SELECT position, data, checksum FROM batches WHERE {condition} ORDER BY position"
         for position, data, checksum in self._db.execute(query, [value]):
-            yield position, np.frombuffer(_verified(position, data, checksum), RECORD)
+            yield position, entries_in(_verified(position, data, checksum))
 
 
 @contextmanager
@@ -120,7 +124,7 @@ class CatalogFile(Reading):
         super().__init__(sqlite3.connect(path, check_same_thread=False))
         self._path = path
         try:
-            self._db.executescript(f"PRAGMA synchronous = NORMAL; {_SCHEMA if new else ''} {_SIZES}")
+            self._db.executescript(f"PRAGMA synchronous = NORMAL; {_SCHEMA if new else ''}")
             self.summary = new or self.saved_summary()
         except BaseException:
             self.close()
@@ -131,7 +135,7 @@ class CatalogFile(Reading):
 
     def save(self, *, durably: bool = False) -> None:
         data = msgspec.msgpack.encode(self.summary)
-        self._db.execute("REPLACE INTO summary VALUES (0, ?, ?)", [data, xxh3_64_digest(data)])
+        self._db.execute("REPLACE INTO summary VALUES (0, ?, ?)", [data, xxh3_64_digest(data, _EDITION)])
         self._db.commit()
         if durably:  # Syncing any commit syncs those before it.
             self._db.executescript(
@@ -152,6 +156,10 @@ class CatalogFile(Reading):
         """The newest first."""
         query = f"SELECT * FROM epochs WHERE {condition} ORDER BY number DESC LIMIT ?"
         return list(map(Epoch._make, self._db.execute(query, [limit])))
+
+    def objects_after(self, epoch: int) -> int:
+        (count,) = self._db.execute("SELECT sum(objects) FROM epochs WHERE number > ?", [epoch]).fetchone()
+        return count or 0
 
     def watch(self, numbers: list[int], *, if_new: bool = False) -> None:
         known = "NOTHING" if if_new else "UPDATE SET is_watched = 1"
@@ -184,19 +192,19 @@ class CatalogFile(Reading):
         (found,) = self._db.execute("SELECT max(epoch) FROM sizes WHERE epoch < ?", [epoch]).fetchone()
         return found or 0
 
-    def append(self, epoch: int, names: Names) -> None:
+    def append(self, epoch: int, names: Entries) -> None:
         for start in range(0, len(names), BATCH_NAMES):
             self.summary.end += 1
             self._put(self.summary.end, epoch, names[start : start + BATCH_NAMES])
 
-    def remove(self, epoch: int, sorted_gone: Names) -> None:
+    def remove(self, epoch: int, sorted_gone: Entries) -> None:
         for position, names in list(self._batches("epoch = ?", epoch)):
             if not len(kept := without(names, sorted_gone)):
                 self._db.execute("DELETE FROM batches WHERE position = ?", [position])
             elif len(kept) < len(names):
                 self._put(position, epoch, kept)
 
-    def _put(self, position: int, epoch: int, names: Names) -> None:
+    def _put(self, position: int, epoch: int, names: Entries) -> None:
         row = position, epoch, (data := names.tobytes()), xxh3_64_digest(data, position)
         self._db.execute("REPLACE INTO batches VALUES (?, ?, ?, ?)", row)
 

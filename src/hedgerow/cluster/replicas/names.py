@@ -1,4 +1,4 @@
-"""Arrays of object names in binary."""
+"""Arrays of *entries*. An entry is a key in binary, and then how long what is stored under it is, in two bytes."""
 
 from collections.abc import Iterable
 from typing import TypeAlias
@@ -6,41 +6,136 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-Names: TypeAlias = NDArray[np.bytes_]
+from hedgerow.storage.coding import keys
+from hedgerow.storage.coding.fragments import Fragment
+from hedgerow.storage.coding.pieces import BYTES_A_PIECE, Cut
 
-RECORD = np.dtype("S24")
+Entries: TypeAlias = NDArray[np.bytes_]
+Mask: TypeAlias = NDArray[np.bool_]
+
+ENTRY, KEY, ENCODING, NAME = (np.dtype((np.bytes_, size)) for size in (28, 26, 25, 24))
+"""An entry, and its starts: the key, the name with its k, and the name."""
+END = b"\xff" * NAME.itemsize
+"""It sorts after every entry."""
+BATCH_BYTES = 16 << 20
+
+_FIELDS = np.dtype(
+    [("epoch", ">u4"), ("start", ">u2"), ("rest", "V18"), ("k", "u1"), ("number", "u1"), ("units", ">u2")]
+)
+_UNIT_BYTES = 4096
+_LEAST_COST_BYTES = 8 << 10
+_LONGEST_SHORT_HEAD_BYTES = Fragment("", Cut(2 * BYTES_A_PIECE, 2), 0).head_bytes
 
 
-def pack(names: Iterable[str]) -> Names:
-    return np.frombuffer(bytes.fromhex("".join(names)), RECORD)
+def entries_in(data: bytes) -> Entries:
+    return np.frombuffer(data, ENTRY)
 
 
-def unpack(names: Names) -> list[str]:
-    return names.tobytes().hex(" ", RECORD.itemsize).split()
+def with_lengths(binary_keys: bytes, lengths: NDArray[np.integer]) -> Entries:
+    entries: Entries = np.frombuffer(binary_keys, KEY).astype(ENTRY)
+    bodies = lengths.astype(np.intp) - _LONGEST_SHORT_HEAD_BYTES * (ks_of(entries) > 1)
+    entries.view(_FIELDS)["units"] = np.clip(-(-bodies // _UNIT_BYTES), 1, 0xFFFF)
+    return entries
 
 
-def distinct(names: Names) -> Names:
-    """Sorted, and each once. Names mostly come in sorted runs, which `np.unique` does not profit from."""
-    names = np.sort(names, kind="stable")
-    return np.concatenate([names[:1], names[1:][names[1:] != names[:-1]]])
+def pack(some_keys: Iterable[str]) -> Entries:
+    """With no lengths."""
+    return np.frombuffer(keys.pack(some_keys), KEY).astype(ENTRY)
 
 
-def without(names: Names, sorted_others: Names) -> Names:
+def unpack(entries: Entries) -> list[str]:
+    """Their keys."""
+    return keys.unpack(entries.astype(KEY).tobytes())
+
+
+def joined(parts: Iterable[Entries]) -> Entries:
+    return np.concatenate([np.empty(0, ENTRY), *parts])
+
+
+def distinct(entries: Entries) -> Entries:
+    """Sorted, and each once. They mostly come in sorted runs, which `np.unique` does not profit from."""
+    entries = np.sort(entries, kind="stable")
+    return np.concatenate([entries[:1], entries[1:][entries[1:] != entries[:-1]]])
+
+
+def one_for_each(entries: Entries, by: np.dtype[np.bytes_] = KEY) -> Entries:
+    """Sorted. It is the last, which for an object is parity, and so never short."""
+    found = (entries := distinct(entries)).astype(by)
+    return np.concatenate([entries[:-1][found[:-1] != found[1:]], entries[-1:]])
+
+
+def are_among(entries: Entries, sorted_others: Entries, by: np.dtype[np.bytes_] = KEY) -> Mask:
     if not len(sorted_others):
-        return names
-    nearest = sorted_others[np.minimum(np.searchsorted(sorted_others, names), len(sorted_others) - 1)]
-    absent: NDArray[np.bool_] = nearest != names
-    return names[absent]
+        return np.zeros(len(entries), np.bool_)
+    starts = entries.astype(by)
+    nearest = sorted_others[np.minimum(np.searchsorted(sorted_others, starts), len(sorted_others) - 1)]
+    found: Mask = nearest.astype(by) == starts
+    return found
 
 
-def by_epoch(names: Names) -> list[tuple[int, Names]]:
-    """Sorted, and each once."""
-    names = distinct(names)
-    epochs, starts = np.unique(names.view(">u4")[:: RECORD.itemsize // 4], return_index=True)
-    return list(zip(epochs.tolist(), np.split(names, starts)[1:], strict=True))
+def without(entries: Entries, sorted_others: Entries) -> Entries:
+    """Those whose keys the others lack."""
+    return entries[~are_among(entries, sorted_others)]
 
 
-def slots_of(names: Names) -> NDArray[np.uint16]:
-    """`slot_of`, for many names."""
-    slots: NDArray[np.uint16] = names.view(">u2")[2 :: RECORD.itemsize // 2] >> 4
-    return slots
+def by_epoch(entries: Entries) -> list[tuple[int, Entries]]:
+    """Sorted, and each key once."""
+    entries = one_for_each(entries)
+    epochs, starts = np.unique(epochs_of(entries), return_index=True)
+    return list(zip(epochs.tolist(), np.split(entries, starts)[1:], strict=True))
+
+
+def batches(entries: Entries) -> list[Entries]:
+    """Runs of entries whose whole objects are about `BATCH_BYTES` together."""
+    starts = np.cumsum(sizes := np.maximum(lengths_of(entries) * ks_of(entries), _LEAST_COST_BYTES)) - sizes
+    return np.split(entries, np.flatnonzero(np.diff(starts // BATCH_BYTES)) + 1) if len(entries) else []
+
+
+def numbered(entries: Entries, positions: NDArray[np.uint16]) -> Entries:
+    """The fragments of the same objects and ks that belong at these positions, one for each slot."""
+    entries = entries.copy()
+    entries.view(_FIELDS)["number"] = positions[slots_of(entries)] * (ks_of(entries) > 1)
+    return entries
+
+
+def start_of(epoch: int) -> bytes:
+    """It sorts just before the epoch's entries."""
+    return epoch.to_bytes(4) if epoch < epoch_at(END) else END
+
+
+def epoch_at(start: bytes) -> int:
+    return int.from_bytes(start[:4])
+
+
+def names_of(entries: Entries) -> Entries:
+    return entries.astype(NAME)
+
+
+def epochs_of(entries: Entries) -> NDArray[np.intp]:
+    return _field(entries, "epoch")
+
+
+def slots_of(entries: Entries) -> NDArray[np.intp]:
+    return _field(entries, "start") >> 4
+
+
+def ks_of(entries: Entries) -> NDArray[np.intp]:
+    return np.maximum(_field(entries, "k"), 1)
+
+
+def numbers_of(entries: Entries) -> NDArray[np.intp]:
+    return _field(entries, "number")
+
+
+def lengths_of(entries: Entries) -> NDArray[np.intp]:
+    """Roughly, in bytes."""
+    return _field(entries, "units") * _UNIT_BYTES
+
+
+def are_long(entries: Entries) -> Mask:
+    """Whether the object would have more pieces, if its layout and the live machines allowed."""
+    return lengths_of(entries) > BYTES_A_PIECE
+
+
+def _field(entries: Entries, name: str) -> NDArray[np.intp]:
+    return np.asarray(entries.view(_FIELDS)[name], np.intp)

@@ -1,4 +1,4 @@
-"""The keeper's list of the copies on its disk. It outlasts the keeper, so a start costs the same at any age.
+"""The keeper's list of the copies and fragments on its disk. It outlasts the keeper, so a start costs the same at any age.
 
 A scan looks at the epochs that writers have noted as changed, and patrols some of the others for losses. It lists only
 those whose folders or logs have changed. Calls block, and must come from one thread at a time.
@@ -11,20 +11,35 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import filterfalse
 from typing import TypeVar, TypeVarTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.catalog_file import CatalogFile, Epoch, Summary
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Cursor
-from hedgerow.cluster.replicas.names import RECORD, Names, by_epoch, distinct, pack, slots_of, unpack, without
+from hedgerow.cluster.replicas.names import (
+    Entries,
+    Mask,
+    by_epoch,
+    epoch_at,
+    epochs_of,
+    joined,
+    names_of,
+    one_for_each,
+    pack,
+    unpack,
+    with_lengths,
+    without,
+)
+from hedgerow.cluster.replicas.repair.drops import Drops
+from hedgerow.cluster.replicas.repair.duties import are_in_place, era_of
 from hedgerow.storage import own_files
+from hedgerow.storage.coding.keys import KEY, name_of
 from hedgerow.storage.object_logs.listing import LOG
-from hedgerow.storage.objects import EPOCH, NAME, epoch_of
+from hedgerow.storage.objects import EPOCH, epoch_of
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import Cache
 
@@ -32,6 +47,7 @@ CACHED_BYTES = 64 << 20
 _ARRAY_BYTES = 300
 WEIGHED_AT_ONCE = 5_000
 PATROLLED_AT_ONCE = 1024
+RECOUNTED_AT_ONCE = 256
 MEASURED_AT_ONCE = 2_000
 MEASURE_SECONDS = 2
 """A file that is cut short leaves its folder's stamp as it was. So this often, some are weighed again."""
@@ -52,11 +68,12 @@ class CopiesLost(Exception):
 
 
 class Catalog:
-    def __init__(self, disk: Disk, layout: str, owned_slots: NDArray[np.bool_]) -> None:
+    def __init__(self, disk: Disk, map: Map, id: str) -> None:
         self._disk = disk
         self._changes = disk.objects.changes
-        self._owned_slots = owned_slots
-        self._cache = Cache[Names](CACHED_BYTES)
+        self._layout, self._id = map.layout, id
+        self._drops = Drops(disk.notes)
+        self._cache = Cache[Entries](CACHED_BYTES)
         self._patrol_before = self._measure_before = NO_EPOCH
         self._measure_at = 0.0
         self._has_seen_deletions = False
@@ -64,7 +81,7 @@ class Catalog:
             folder.mkdir(parents=True, exist_ok=True)
         disk.adopt_earlier_logs()
         self._inode = disk.objects.path.stat().st_ino
-        self._file = self._resume(layout) or self._begin(layout)
+        self._file = self._resume() or self._begin()
         self.summary = summary = self._file.summary
         summary.earlier = [*summary.earlier, Cursor(summary.feed_id, summary.end)][-FEEDS_KEPT:]
         summary.feed_id, summary.scans = os.urandom(16), 0
@@ -73,29 +90,39 @@ class Catalog:
     def close(self) -> None:
         self._file.close()
 
-    def scan(self, followed: Mapping[str, Cursor]) -> None:
-        """Also save how far the other nodes' feeds have been followed."""
+    def scan(self, map: Map, followed: Mapping[str, Cursor]) -> None:
+        """Also turn to this map, and save how far the other nodes' feeds have been followed under it."""
         if self._disk.objects.path.stat().st_ino != self._inode:
             raise CopiesLost(f"{self._disk.objects.path} was replaced")
+        self._disk.fence(map.layout.since)
+        self._layout = map.layout
+        if map.layout.since != self.summary.era[1]:
+            self.summary.uncounted_before = NO_EPOCH
+        self._drop(list(self._drops.take(map.version)))
         self._file.watch(noted := self._changes.epochs())
         if old := noted[:-NOTES_LEFT]:
             self._take_notes(old)
         self._visit_watched()
         self._patrol()
+        self._recount()
         self._weigh()
         if time.monotonic() >= self._measure_at:
             self._measure()
         self._disk.sync_wanted()  # The feeds will not offer those again.
-        self.summary.followed = dict(followed)
+        self.summary.version, self.summary.era, self.summary.followed = (
+            map.version,
+            era_of(map),
+            dict(followed),
+        )
         self.summary.scans += 1
         self._save()
         self._file.check_saved()
 
-    def names(self, epoch: int) -> Names:
-        """An epoch's names, sorted."""
+    def entries(self, epoch: int) -> Entries:
+        """An epoch's entries, sorted."""
         if (names := self._cache.get(epoch)) is None:
             if (
-                len(names := np.sort(self._file.names(epoch), kind="stable"))
+                len(names := np.sort(self._file.entries(epoch), kind="stable"))
                 != self._file.epoch(epoch).objects
             ):
                 raise sqlite3.DatabaseError(f"the catalog has lost names of epoch {epoch}")
@@ -109,48 +136,53 @@ class Catalog:
     def misplacing(self) -> list[int]:
         return sorted(epoch.number for epoch in self._file.epochs("misplaced"))
 
-    def misplaced(self, epoch: int) -> list[str]:
-        return unpack(self._not_owned(self.names(epoch)))
+    def misplaced(self, epoch: int) -> Entries:
+        return (entries := self.entries(epoch))[~are_in_place(entries, self._layout, self._id)]
 
-    def drop(self, epoch: int, names: list[str]) -> None:
-        """Remove copies that were handed over. Their going is then neither a loss nor a deletion."""
-        if names:
-            self._forget(epoch, pack(names))
-            self._save(durably=True)
-            self._disk.objects.remove(names)
+    def count_from(self, start: bytes) -> int:
+        epoch = epoch_at(start)
+        return self._file.objects_after(epoch) + int(np.sum(self.entries(epoch) >= np.bytes_(start)))
 
-    def offer_again(self, name: str) -> None:
-        """A follower may have passed over a copy while it was lost."""
-        self._forget(epoch_of(name), pack([name]))
-        self._add(epoch_of(name), pack([name]))
+    def offer_again(self, key: str) -> None:
+        """A follower may have passed over it while it was lost."""
+        self._forget(epoch_of(key), pack([key]))
+        self._list(epoch_of(key))
 
-    def lacking(self, offered: Names) -> list[str]:
-        """The offered names that are neither here nor deleted, in order."""
-        lacking: list[str] = []
+    def lacking(self, offered: Entries) -> Entries:
+        """Those that are neither here nor deleted, in order."""
+        lacking = []
         for epoch, group in by_epoch(offered):
-            if len(unknown := without(group, self.names(epoch))):
+            if len(unknown := without(group, self.entries(epoch))):
                 self._list(epoch)
-                if names := unpack(without(unknown, self.names(epoch))):
-                    deleted = self._disk.deleted(epoch)
-                    self._has_seen_deletions |= not deleted.isdisjoint(names)
-                    lacking += filterfalse(deleted.__contains__, names)
-        return lacking
+                unknown = without(unknown, self.entries(epoch))
+                if len(unknown) and (deleted := self._disk.deleted(epoch)):
+                    is_deleted = np.array([name_of(key) in deleted for key in unpack(unknown)])
+                    self._has_seen_deletions |= bool(is_deleted.any())
+                    unknown = unknown[~is_deleted]
+                lacking.append(unknown)
+        return joined(lacking)
 
-    def _resume(self, layout: str) -> CatalogFile | None:
+    def are_recoded(self, lacking: Entries) -> Mask:
+        """Whether we hold each one's object with a higher k, and in its place."""
+        held = joined(self.entries(epoch) for epoch in np.unique(epochs_of(lacking)).tolist())
+        held = joined([held[are_in_place(held, self._layout, self._id)], np.zeros(1, held.dtype)])
+        return np.asarray(names_of(held[np.searchsorted(held[:-1], lacking)]) == names_of(lacking))
+
+    def _resume(self) -> CatalogFile | None:
         """The last keeper's catalog, unless either it or the objects have been replaced without the other."""
         with suppress(sqlite3.Error):
             file = CatalogFile(self._disk.catalog)
             before, ours, after = (_receipt(file.summary, ahead) for ahead in (-1, 0, 1))
-            if file.summary.layout == layout and {ours} <= self._changes.receipts() <= {before, ours, after}:
+            if {ours} <= self._changes.receipts() <= {before, ours, after}:
                 return file
             file.close()
         return None
 
-    def _begin(self, layout: str) -> CatalogFile:
+    def _begin(self) -> CatalogFile:
         self._disk.want_vanished()
         own_files.remove(self._disk.notes / "catalog", EPOCH)  # These two are of earlier releases.
         (self._disk.notes / "feed").unlink(missing_ok=True)
-        file = CatalogFile(self._disk.catalog, Summary(os.urandom(16).hex(), layout))
+        file = CatalogFile(self._disk.catalog, Summary(os.urandom(16).hex()))
         sync_folder(self._disk.notes.parent)
         file.watch(self._disk.objects.list_epochs())
         return file
@@ -201,17 +233,34 @@ class Catalog:
 
     def _list(self, epoch: int) -> None:
         self._disk.objects.secure(epoch, self._disk.want_torn)
-        listed = distinct(np.frombuffer(self._disk.objects.list_binary(epoch), RECORD))
-        known = self.names(epoch)
+        listed = one_for_each(with_lengths(*self._disk.objects.list_lengths(epoch)))
+        known = self.entries(epoch)
         new = without(listed, known)
         if len(known) + len(new) > len(listed):
             # A listing can skip a file that is being replaced.
             gone = [name for name in unpack(without(known, listed)) if not self._disk.objects.holds(name)]
-            if lost := set(gone) - self._disk.deleted(epoch):
+            deleted = self._disk.deleted(epoch)
+            if lost := [key for key in gone if name_of(key) not in deleted]:
                 raise CopiesLost(f"{len(lost)} copies are gone from the disk, such as {min(lost)}")
             self._has_seen_deletions = True
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
+
+    def _drop(self, keys: list[str]) -> None:
+        """Their going is neither a loss nor a deletion."""
+        if keys:
+            for epoch, entries in by_epoch(pack(keys)):
+                self._forget(epoch, entries)
+            self._save(durably=True)
+            self._disk.objects.remove(keys)
+            for key in set(keys).intersection(self._disk.wanted()):
+                self._disk.stop_wanting(key)
+
+    def _recount(self) -> None:
+        epochs = self._file.epochs(f"number < {self.summary.uncounted_before}", RECOUNTED_AT_ONCE)
+        for epoch in epochs:
+            self._file.update(epoch.number, misplaced=len(self.misplaced(epoch.number)))
+        self.summary.uncounted_before = epochs[-1].number if epochs else 0
 
     def _weigh(self) -> None:
         """In a new catalog, the total takes some scans to add up."""
@@ -234,34 +283,31 @@ class Catalog:
                 with suppress(FileNotFoundError):
                     if file.name == LOG:
                         log_bytes = file.stat().st_blocks * 512
-                    elif NAME.fullmatch(file.name):
+                    elif KEY.fullmatch(file.name):
                         sizes[file.name] = file.stat().st_size
         for name in self._file.resized(epoch, sizes):
             self._disk.want(name)
         self._file.update(epoch, stored_bytes=log_bytes + sum(sizes.values()), is_weighed=True)
         return 1 + bool(log_bytes) + len(sizes)
 
-    def _forget(self, epoch: int, gone: Names) -> None:
-        kept = without(self.names(epoch), gone := np.sort(gone))
+    def _forget(self, epoch: int, gone: Entries) -> None:
+        kept = without(self.entries(epoch), gone := np.sort(gone))
         self._file.remove(epoch, gone)
         self._record(epoch, kept)
 
-    def _add(self, epoch: int, new: Names) -> None:
+    def _add(self, epoch: int, new: Entries) -> None:
         if len(new):
-            known = self.names(epoch)
+            known = self.entries(epoch)
             self._file.append(epoch, new)
             self._record(epoch, np.insert(known, np.searchsorted(known, new), new))
 
-    def _record(self, epoch: int, names: Names) -> None:
+    def _record(self, epoch: int, names: Entries) -> None:
         self._remember(epoch, names)
-        misplaced = len(self._not_owned(names))
+        misplaced = len(self.misplaced(epoch))
         self._file.update(epoch, objects=len(names), misplaced=misplaced, stamp=None, is_watched=True)
 
-    def _remember(self, epoch: int, names: Names) -> None:
+    def _remember(self, epoch: int, names: Entries) -> None:
         self._cache.put(epoch, names, min(names.nbytes + _ARRAY_BYTES, CACHED_BYTES))
-
-    def _not_owned(self, names: Names) -> Names:
-        return names[~self._owned_slots[slots_of(names)]]
 
     def _stamp(self, epoch: int) -> bytes | None:
         found = []
@@ -285,12 +331,12 @@ class CatalogThread:
         self._thread = ThreadPoolExecutor(1, "catalog")
         self._catalog: Catalog | None = None
 
-    async def open(self, disk: Disk, layout: str, owned_slots: NDArray[np.bool_]) -> Mapping[str, Cursor]:
+    async def open(self, disk: Disk, map: Map, id: str) -> Mapping[str, Cursor]:
         """Returns how far the other nodes' feeds had been followed."""
 
         def work() -> Mapping[str, Cursor]:
-            self._catalog = Catalog(disk, layout, owned_slots)
-            return self._catalog.summary.followed
+            self._catalog = Catalog(disk, map, id)
+            return self._catalog.summary.followed if self._catalog.summary.era == era_of(map) else {}
 
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 

@@ -1,0 +1,98 @@
+"""All machines' catalogs side by side, a page at a time, in the order of names."""
+
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from hedgerow.cluster.map.record import Layout, Map
+from hedgerow.cluster.replicas.catalog_file import reading
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.names import (
+    ENCODING,
+    END,
+    NAME,
+    Entries,
+    are_among,
+    distinct,
+    entries_in,
+    epoch_at,
+    epochs_of,
+    joined,
+    ks_of,
+    names_of,
+    slots_of,
+)
+from hedgerow.cluster.replicas.repair.duties import are_in_place, are_numbered_for, owners_of, zone_positions
+from hedgerow.cluster.replicas.repair.messages import ListPage, ListRequest
+
+PAGE_ENTRIES = 50_000
+
+
+def list_page(disk: Disk, request: ListRequest) -> ListPage:
+    is_whole, slots = disk.is_whole(), np.frombuffer(request.slots, np.bool_)
+    found, room, end = [], PAGE_ENTRIES, END
+    with reading(disk.catalog) as catalog:
+        for epoch in catalog.numbers(epoch_at(request.start), request.last_epoch):
+            entries = catalog.entries(epoch)
+            entries = distinct(entries[slots[slots_of(entries)] & (entries >= request.start)])
+            if len(names := distinct(names_of(entries))) > room:
+                end = names[room : room + 1].tobytes()
+                found.append(entries[entries < end])
+                break
+            found.append(entries)
+            room -= len(names)
+        return ListPage(joined(found).tobytes(), end, catalog.saved_summary().version, is_whole)
+
+
+def unheard(map: Map, layout: Layout, heard: Collection[str]) -> set[str]:
+    """The layout's zones of which some machine is not among these."""
+    zones = map.zones()
+    return {zones[id] for id in layout.machines if id not in heard}
+
+
+class Census(NamedTuple):
+    map: Map
+    held: dict[str, Entries]
+    """By id, sorted."""
+    end: bytes
+
+    @classmethod
+    def of(cls, map: Map, pages: Mapping[str, ListPage]) -> "Census":
+        end = min((page.end for page in pages.values()), default=END)
+        held = {id: entries_in(page.entries) for id, page in pages.items()}
+        return cls(map, {id: entries[entries < end] for id, entries in held.items()}, end)
+
+    def untidy(self) -> Entries:
+        """The entries of each object that is not just as the last layout wants it."""
+        layout, every = self.map.layout, joined(self.held.values())
+        stray = [entries[~are_in_place(entries, layout, id)] for id, entries in self.held.items()]
+        encodings, counts = _counted(every)
+        short = encodings[counts != np.minimum(owners_of(encodings, layout.f), layout.width)]
+        return every[are_among(every, distinct(joined([*stray, short])), NAME)]
+
+    def scarce(self) -> dict[str, Entries]:
+        """By id, the entries of each object that these machines do not cover in any one layout."""
+        safe = distinct(joined(map(self._covered_in, self.map.layouts)))
+        return {id: entries[~are_among(entries, safe, NAME)] for id, entries in self.held.items()}
+
+    def _covered_in(self, layout: Layout) -> Entries:
+        """Only a zone's own number counts, so none counts twice."""
+        zones, by_zone = self.map.zones(), dict[str, list[Entries]]()
+        for id, entries in self.held.items():
+            own = entries[are_numbered_for(entries, zone_positions(self.map, layout, id))]
+            by_zone.setdefault(zones[id], []).append(own.astype(ENCODING))
+        encodings, counts = _counted(joined(distinct(joined(each)) for each in by_zone.values()))
+        return within(self.map, layout, encodings[counts >= ks_of(encodings) + layout.f])
+
+
+def within(map: Map, layout: Layout, entries: Entries) -> Entries:
+    """Those for whose epochs this layout still counts."""
+    return entries if layout is map.layout else entries[epochs_of(entries) >= map.watermark]
+
+
+def _counted(entries: Entries) -> tuple[Entries, np.typing.NDArray[np.intp]]:
+    """Each name and k once, and how often it occurs."""
+    ordered = np.sort(entries.astype(ENCODING), kind="stable")
+    encodings = distinct(ordered)
+    return joined([encodings]), np.diff(np.searchsorted(ordered, encodings), append=len(ordered))

@@ -1,0 +1,93 @@
+"""Brings what this node lacks in batches, each thing once, however many nodes offer its object.
+
+A node that offers a copy gives it. One that offers a fragment makes ours, so that all survivors share a rebuild.
+"""
+
+import asyncio
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.names import Entries, batches, unpack
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
+from hedgerow.cluster.replicas.repair.census import unheard
+from hedgerow.cluster.replicas.repair.making import Maker, sound
+from hedgerow.cluster.replicas.repair.messages import MAKE
+from hedgerow.cluster.replicas.repair.plans import decoding
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.format.payloads import PART_BYTES
+from hedgerow.storage.coding.keys import name_of
+from hedgerow.util.tasks import map_limited
+
+BATCHES_AT_ONCE = 8
+BATCHES_A_SOURCE = 2
+
+
+def is_full(disk: Disk) -> bool:
+    """Whether it would refuse a part of a payload, which may come with a smaller object."""
+    return disk.objects.room() < 2 * PART_BYTES
+
+
+class Fetcher:
+    def __init__(self, disk: Disk, peers: Peers, catalog: CatalogThread, maker: Maker) -> None:
+        self._disk = disk
+        self._peers = peers
+        self._catalog = catalog
+        self._maker = maker
+        self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
+        self._taken: dict[str, asyncio.Event] = {}
+        """The keys that some batch is fetching, and its end. A node that hangs lets go of them in the end."""
+
+    async def fetch(self, node: Node, wanted: Entries, lacking: set[str]) -> None:
+        """Each key is in `lacking` until we have it or a trace of it, or know that nobody needs it."""
+
+        async def fetch_batch(batch: Entries) -> None:
+            async with self._turns:
+                ours, ended = (
+                    [key for key in unpack(batch) if key in lacking and key not in self._taken],
+                    asyncio.Event(),
+                )
+                self._taken.update(dict.fromkeys(ours, ended))
+                try:
+                    still = unpack(await self._catalog.call(Catalog.lacking, batch)) if ours else ()
+                    if keys := [key for key in still if self._taken.get(key) is ended]:
+                        await self._bring(node, keys)
+                    lacking.difference_update(ours)
+                finally:
+                    for key in ours:
+                        del self._taken[key]
+                    ended.set()
+
+        lacking.update(unpack(wanted))
+        while lacking:
+            await map_limited(fetch_batch, batches(wanted), BATCHES_A_SOURCE)
+            for key in sorted(lacking):
+                if ended := self._taken.get(key):
+                    await ended.wait()
+
+    async def _bring(self, node: Node, keys: list[str]) -> None:
+        if is_full(self._disk):
+            raise Unavailable("the disk is full")
+        given = await self._maker.fetch(node.id, [key for key in keys if key == name_of(key)])
+        if coded := [key for key in keys if key != name_of(key)]:
+            given |= await self._maker.patience.wait(node, MAKE.call(self._peers, node, coded))
+        given = await sound(given)
+        if failed := [key for key in keys if key not in given]:
+            given |= await self._maker.make(failed)
+        await self._disk.put_fetched(given)
+        if failed := [key for key in failed if key not in given]:
+            await self._leave_traces(failed)
+
+    async def _leave_traces(self, keys: list[str]) -> None:
+        """We may have acknowledged these, and must not deny them. The keeper tries again for each."""
+        map = self._peers.live.map
+        sightings = await self._maker.look(map, sorted({name_of(key) for key in keys}))
+        for key in keys:
+            sighting = sightings[name := name_of(key)]
+            if sighting.is_deleted and not decoding(sighting.holdings):
+                continue
+            if key != name and any(sighting.holdings.values()) and sighting.is_leftover(map, name):
+                continue
+            if len(unheard(map, map.layout, sighting.holdings)) >= map.layout.f + (key == name):
+                raise Unavailable(f"too few machines answer to rebuild {key}")
+            self._disk.want(key)

@@ -1,0 +1,278 @@
+"""Follows the other nodes' feeds, fetches what this node lacks, and decides when it is whole.
+
+During a move it is the mover that gives each machine its share. A node then fetches only what it may have
+acknowledged, and follows the feeds again from their starts when the move has ended.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import repeat
+
+import numpy as np
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.record import SLOTS, Layout, Map
+from hedgerow.cluster.replicas.messages import Cursor
+from hedgerow.cluster.replicas.names import (
+    END,
+    Entries,
+    entries_in,
+    epoch_at,
+    epochs_of,
+    joined,
+    numbered,
+    start_of,
+)
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
+from hedgerow.cluster.replicas.repair.census import Census, unheard, within
+from hedgerow.cluster.replicas.repair.duties import era_of, positions, zone_positions
+from hedgerow.cluster.replicas.repair.fetching import Fetcher
+from hedgerow.cluster.replicas.repair.messages import FEED, LIST, FeedPage, FeedRequest, ListRequest
+from hedgerow.cluster.replicas.stragglers import Stragglers
+from hedgerow.cluster.replicas.writing import BACKLOG_SECONDS, RESTART_SECONDS
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.util.tasks import map_limited, retry
+
+LATE_SECONDS = 3 * BACKLOG_SECONDS
+"""A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
+STALLED_SECONDS = 4
+"""A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
+CATCH_UP_POLL_SECONDS = 0.2
+POLL_SECONDS = 1.0
+CATCH_UP_POLLS_A_SECOND = 40
+POLLS_A_SECOND = 2
+"""In a large cluster each source is asked less often, so that a node's polls stay within these."""
+_EPOCHS_A_CENSUS = 16
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Source:
+    """How far we have followed one other node."""
+
+    node: Node
+    cursor: Cursor
+    kept: Cursor
+    """Where to go on from after a start."""
+    feed_id: bytes = b""
+    answers: bool = True
+    is_whole: bool = False
+    lacking: set[str] = field(default_factory=set)
+    scans_when_first_seen: dict[bool, int] = field(default_factory=dict)
+    """Its count of scans when we first saw it whole (True) and not whole (False)."""
+    drained_at_scans: int = -1
+    idle_since: float | None = None
+    """Since when it has answered, with nothing new."""
+
+    def is_worth_awaiting(self) -> bool:
+        """One whose disk is read-only answers for ever, and saves no scan. Not to wait costs only extra copies."""
+        is_stalled = self.idle_since is not None and time.monotonic() - self.idle_since > STALLED_SECONDS
+        return self.answers and not (is_stalled or self.is_drained(while_whole=False))
+
+    def is_drained(self, *, while_whole: bool) -> bool:
+        """Whether we have our part of all that it held when we began. The first scan to end may predate that."""
+        seen = self.scans_when_first_seen
+        return any(self.drained_at_scans >= seen[whole] + 2 for whole in seen if whole or not while_whole)
+
+
+class Follower:
+    """It lasts while the map's layouts do."""
+
+    def __init__(
+        self,
+        map: Map,
+        peers: Peers,
+        catalog: CatalogThread,
+        fetcher: Fetcher,
+        followed: Mapping[str, Cursor],
+        whole: asyncio.Event,
+    ) -> None:
+        self._me = me = peers.live.me.id
+        cursors = {id: followed.get(id, Cursor()) for id in map.zones() if id != me}
+        self.sources = [Source(peers.live.node(id), it, it) for id, it in cursors.items()]
+        self.waiting_for: list[str] = []
+        self.era = era_of(map)
+        self._map = map
+        self._peers = peers
+        self._catalog = catalog
+        self._fetcher = fetcher
+        self._whole = whole
+        self._stragglers = Stragglers(peers)
+        self._is_moving = len(map.layouts) > 1
+        self._positions = positions(map.layout, me)[
+            : 0 if self._is_moving or me not in map.layout.machines else None
+        ]
+        self._unsettled: set[int] = set()
+        """Until we are whole, the epochs in which we may have been a spare."""
+        self._has_begun = False
+
+    def is_anyone_catching_up(self) -> bool:
+        return any(source.answers and not source.is_whole for source in self.sources)
+
+    def followed(self) -> dict[str, Cursor]:
+        return {source.node.id: source.kept for source in self.sources}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for source in self.sources:
+                group.create_task(self._follow(source))
+            if not self._whole.is_set():
+                await self._catch_up()
+                self.waiting_for = []
+                self._whole.set()
+
+    async def _catch_up(self) -> None:
+        """Wait until we hold all that this disk may have acknowledged and then lost, or nobody counts on it."""
+        await asyncio.sleep(RESTART_SECONDS if self.sources else 0)
+        if self._is_moving and self._layouts():
+            self._map = await retry(self._recall_movers, repeat(POLL_SECONDS), Unavailable)
+        self._has_begun = True
+        for source in self.sources:
+            source.idle_since = None
+        while True:
+            await asyncio.sleep(CATCH_UP_POLL_SECONDS / 2)
+            with suppress(Unavailable):
+                if self._is_caught_up() and await self._fetch_spares():
+                    return
+
+    async def _recall_movers(self) -> Map:
+        """They may have counted on what this disk had. A new version voids their orders, and their progress."""
+        return await self._peers.live.change(changes.renewed)
+
+    def _layouts(self) -> list[Layout]:
+        return [it for it in self._map.layouts_of(epoch_at(END) - 1) if self._me in it.machines]
+
+    def _drained(self, *, while_whole: bool) -> set[str]:
+        return {it.node.id for it in self.sources if it.is_drained(while_whole=while_whole)}
+
+    def _is_caught_up(self) -> bool:
+        drained = self._drained(while_whole=False)
+        self.waiting_for = [it.node.name for it in self.sources if it.node.id not in drained]
+        return self._are_enough(drained, self._drained(while_whole=True))
+
+    def _are_enough(self, heard: Collection[str], whole: Collection[str]) -> bool:
+        """What we acknowledged reached f other zones too. So one of them still has it, and so do any that are whole."""
+
+        def count_unheard(layout: Layout, ids: Collection[str]) -> int:
+            return len(unheard(self._map, layout, ids) - {self._map.zones()[self._me]})
+
+        return all(not count_unheard(it, heard) or count_unheard(it, whole) < it.f for it in self._layouts())
+
+    async def _fetch_spares(self) -> bool:
+        """Fetch our fragment of each object that is not covered without it. False if it must be tried again.
+
+        With every zone up that is next to nothing.
+        """
+        if not (self._layouts() and (self._is_moving or self._unsettled)):
+            return True
+        start = start_of(0)
+        while (
+            later := [epoch_at(start)]
+            if self._is_moving
+            else [it for it in self._unsettled if it >= epoch_at(start)]
+        ):
+            last = epoch_at(END) if self._is_moving else min(later) + _EPOCHS_A_CENSUS
+            if (census := await self._census(max(start, start_of(min(later))), last)) is None:
+                return False
+            await self._fetch_scarce(census)
+            if (start := min(census.end, start_of(last + 1))) == END:
+                break
+        return True
+
+    async def _census(self, start: bytes, last_epoch: int) -> Census | None:
+        """None if too few answer, or if a node is back that may have most of what looks scarce."""
+        if any(source.is_worth_awaiting() for source in self.sources):
+            return None
+        nodes = [self._peers.live.node(id) for id in sorted({self._me, *self._drained(while_whole=False)})]
+        pages = await self._stragglers.each(LIST, nodes, ListRequest(start, last_epoch, b"\1" * SLOTS))
+        whole = {id for id, page in pages.items() if page.whole}
+        return Census.of(self._map, pages) if self._are_enough(pages, whole) else None
+
+    async def _fetch_scarce(self, census: Census) -> None:
+        async def fetch(offer: tuple[str, Entries]) -> None:
+            id, entries = offer
+            ours = (
+                numbered(within(self._map, layout, entries), zone_positions(self._map, layout, self._me))
+                for layout in self._layouts()
+            )
+            lacking = await self._catalog.call(Catalog.lacking, joined(ours))
+            await self._fetcher.fetch(self._peers.live.node(id), lacking, set())
+
+        await map_limited(fetch, census.scarce().items())
+
+    async def _follow(self, source: Source) -> None:
+        while True:
+            try:
+                while await self._take_page(source):
+                    pass
+            except Unavailable as error:
+                logger.debug("cannot follow %s: %s", source.node.name, error)
+                await asyncio.sleep(POLL_SECONDS if source.lacking else 0)
+            if self._whole.is_set():
+                await asyncio.sleep(max(POLL_SECONDS, len(self.sources) / POLLS_A_SECOND))
+            else:
+                await asyncio.sleep(max(CATCH_UP_POLL_SECONDS, len(self.sources) / CATCH_UP_POLLS_A_SECOND))
+
+    async def _take_page(self, source: Source) -> bool:
+        had_begun = self._has_begun
+        try:
+            request = FeedRequest(
+                self._me, self.era, source.cursor, self._positions.tobytes(), self._map.layout.f
+            )
+            page = await FEED.call(self._peers, source.node, request)
+        except Unavailable:
+            source.answers, source.idle_since = False, None
+            source.lacking.clear()
+            raise
+        source.answers, source.is_whole = True, page.whole
+        source.idle_since = None if page.entries or page.more else source.idle_since or time.monotonic()
+        if page.cursor.feed_id != source.feed_id:
+            source.feed_id, source.drained_at_scans = page.cursor.feed_id, -1
+            source.scans_when_first_seen.clear()
+        # Until its keeper has our map, it may carry out drops that counted on what we have lost.
+        if had_begun and page.era <= self.era and (page.version >= self._map.version or not self._is_moving):
+            source.scans_when_first_seen.setdefault(page.whole, page.scans)
+        offered = numbered(entries_in(page.entries), self._positions)
+        outdated = await self._fetch_offered(
+            source, offered, LATE_SECONDS * (self._whole.is_set() and not page.more)
+        )
+        if not self._whole.is_set():
+            self._unsettled.update(page.unsettled, epochs_of(outdated).tolist())
+        source.cursor = page.cursor
+        if self._whole.is_set() or not self._unsettled:
+            source.kept = self._to_keep(source.kept, page)
+        if not page.more:
+            source.drained_at_scans = page.scans
+        return page.more
+
+    def _to_keep(self, kept: Cursor, page: FeedPage) -> Cursor:
+        """A spare may yet be sent a copy that it has passed over, so a start goes back to what some owner lacked."""
+        feed_id, position = page.cursor
+        if len((layout := self._map.layout).owners(0, 1)) == layout.width:
+            return page.cursor
+        position = min(position, page.settled)
+        return (
+            Cursor(feed_id, position)
+            if position > (kept.position if kept.feed_id == feed_id else 0)
+            else kept
+        )
+
+    async def _fetch_offered(self, source: Source, offered: Entries, grace_seconds: float) -> Entries:
+        """Returns those that it left, because we hold their objects in more pieces."""
+        lacking = await self._catalog.call(Catalog.lacking, offered) if len(offered) else offered
+        if len(lacking) and grace_seconds:
+            await asyncio.sleep(grace_seconds)
+            lacking = await self._catalog.call(Catalog.lacking, lacking)
+        is_outdated = (
+            await self._catalog.call(Catalog.are_recoded, lacking) if len(lacking) else np.zeros(0, np.bool_)
+        )
+        source.lacking.clear()
+        await self._fetcher.fetch(source.node, lacking[~is_outdated], source.lacking)
+        return lacking[is_outdated]

@@ -1,0 +1,48 @@
+"""What the `blobs` role does for the keepers of other nodes."""
+
+import asyncio
+import time
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.repair import messages
+from hedgerow.cluster.replicas.repair.census import list_page
+from hedgerow.cluster.replicas.repair.drops import Drops
+from hedgerow.cluster.replicas.repair.feed import Feed
+from hedgerow.cluster.replicas.repair.making import Maker, sound
+from hedgerow.cluster.replicas.repair.messages import Gift, Versioned
+from hedgerow.cluster.replicas.repair.placing import digest
+from hedgerow.errors import Unavailable
+from hedgerow.storage.cold import putting_cold
+
+BUSY_SECONDS = 0.5
+"""A node counts as busy for this long after a user's put or read."""
+
+
+def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
+    feed, maker, drops = Feed(peers.live, disk), Maker(disk, peers), Drops(disk.notes)
+
+    async def give(gift: Gift) -> bool:
+        stored = await sound(gift.stored)
+        for key in () if gift.replaces else await asyncio.to_thread(disk.objects.holding, stored):
+            del stored[key]
+        with putting_cold():
+            await disk.put_fetched(stored, replaces=gift.replaces, undeletes=gift.undeletes)
+        return time.monotonic() < disk.used_at + BUSY_SECONDS
+
+    async def read_back(request: Versioned) -> list[bytes | None]:
+        if disk.progress().version < request.version:
+            raise Unavailable("the keeper may yet carry out drops for an older map")
+        await disk.make_durable(request.keys)
+        found = await maker.fetch(peers.live.me.id, request.keys)
+        return [digest(found[key]) if key in found else None for key in request.keys]
+
+    return {
+        **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
+        **messages.LIST.served_by(lambda request: asyncio.to_thread(list_page, disk, request)),
+        **messages.MAKE.served_by(maker.make),
+        **messages.GIVE.served_by(give),
+        **messages.READ_BACK.served_by(read_back),
+        **messages.DROP.served_by(lambda order: asyncio.to_thread(drops.order, order.version, order.keys)),
+    }

@@ -1,0 +1,236 @@
+"""A node's background work on its objects: listing, catching up, mending, scrubbing and moving."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import closing, suppress
+from time import monotonic, thread_time
+from typing import NoReturn
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.messages import Cursor, Progress
+from hedgerow.cluster.replicas.names import unpack
+from hedgerow.cluster.replicas.repair.catalog import NO_EPOCH, Catalog, CatalogThread
+from hedgerow.cluster.replicas.repair.duties import era_of
+from hedgerow.cluster.replicas.repair.fetching import Fetcher
+from hedgerow.cluster.replicas.repair.following import Follower
+from hedgerow.cluster.replicas.repair.making import Maker, encoded
+from hedgerow.cluster.replicas.repair.mover import Mover
+from hedgerow.cluster.replicas.repair.plans import decoding
+from hedgerow.errors import Unavailable
+from hedgerow.storage.coding.keys import name_of
+from hedgerow.storage.objects import Absent, Damaged, Lost, epoch_of
+
+SCAN_SECONDS = 0.3
+SCAN_CPU_SHARE = 0.05
+LONGEST_SCAN_REST_SECONDS = 5
+
+SCRUB_BYTES_PER_SECOND = 16 << 20
+SCRUB_LEAST_COST_BYTES = 64 << 10
+SCRUB_STEP_BYTES = 4 << 20
+"""It rests after this much, since to wake costs more than to verify a small copy."""
+SCRUB_REST_SECONDS = 20
+
+TORN_RETRY_SECONDS = 30
+
+logger = logging.getLogger(__name__)
+
+
+async def keep(
+    peers: Peers, is_unpublished: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
+) -> None:
+    """Run until cancelled, from a fresh map. After any surprise, lost files included, begin with a new catalog."""
+    if not (me := peers.live.me).storage:
+        await asyncio.Event().wait()
+    disk = Disk(me)
+    while True:
+        try:
+            with closing(CatalogThread()) as catalog:
+                followed = await catalog.open(disk, map := peers.live.map, me.id)
+                await Keeper(map, disk, peers, catalog, followed, is_unpublished).run()
+        except* Exception as errors:
+            logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
+            await asyncio.to_thread(disk.want_vanished)
+            with suppress(OSError):
+                disk.catalog.unlink()
+        await asyncio.sleep(1)
+
+
+class Keeper:
+    def __init__(
+        self,
+        map: Map,
+        disk: Disk,
+        peers: Peers,
+        catalog: CatalogThread,
+        followed: Mapping[str, Cursor],
+        is_unpublished: Callable[[str], Awaitable[bool]],
+    ) -> None:
+        self._disk = disk
+        self._peers = peers
+        self._live = peers.live
+        self._catalog = catalog
+        self._is_unpublished = is_unpublished
+        self._torn: dict[str, float] = {}
+        """When to look again for each key whose object cannot be read, and was never published. Nobody misses it."""
+        self._beyond_repair: set[str] = set()
+        """The keys whose objects cannot be read, whether published or not."""
+        self._whole = asyncio.Event()
+        self._maker = Maker(disk, peers)
+        self._fetcher = Fetcher(disk, peers, catalog, self._maker)
+        self._follower = Follower(map, peers, catalog, self._fetcher, followed, self._whole)
+        self._mover = Mover(peers, catalog, self._maker, is_unpublished)
+
+    async def run(self) -> None:
+        await self._scan()
+        async with asyncio.TaskGroup() as group:
+            for work in self._follow_forever(), self._stay_whole(), self._scan_forever(), self._mover.run():
+                group.create_task(work)
+            group.create_task(_repeat(self._mend, rest_seconds=0.5, rest_ratio=1))
+            group.create_task(_repeat(self._review_losses, rest_seconds=1, rest_ratio=10))
+            group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
+
+    async def _follow_forever(self) -> NoReturn:
+        while True:
+            async with asyncio.TaskGroup() as group:
+                following = group.create_task(self._follower.run())
+                while era_of(self._live.map) == self._follower.era:
+                    await self._live.newer(self._live.map.version)
+                following.cancel()
+            self._follower = Follower(
+                self._live.map, self._peers, self._catalog, self._fetcher, {}, self._whole
+            )
+
+    async def _stay_whole(self) -> NoReturn:
+        await self._whole.wait()
+        with self._disk.declared_whole():
+            logger.info("%s has caught up, and is whole", self._live.me.name)
+            while self._disk.is_whole():
+                await asyncio.sleep(1)
+        raise OSError(f"{self._disk.objects.path} was replaced")
+
+    async def _scan_forever(self) -> NoReturn:
+        while True:
+            version, cpu_seconds = self._live.map.version, await self._scan()
+            await asyncio.sleep(SCAN_SECONDS + cpu_seconds)
+            rest_until = monotonic() + min(cpu_seconds / SCAN_CPU_SHARE, LONGEST_SCAN_REST_SECONDS)
+            while (left := rest_until - monotonic()) > 0 and not self._is_scan_awaited(version):
+                await asyncio.sleep(min(left, SCAN_SECONDS))
+
+    def _is_scan_awaited(self, scanned_version: int) -> bool:
+        return self._live.map.version > scanned_version or self._follower.is_anyone_catching_up()
+
+    async def _scan(self) -> float:
+        """Returns the seconds of CPU that it took."""
+        map, follower, mover = self._live.map, self._follower, self._mover
+        lacking = set[str]().union(*(source.lacking for source in follower.sources))
+        followed = follower.followed() if follower.era == era_of(map) else {}
+
+        def scan(catalog: Catalog) -> float:
+            began = thread_time()
+            catalog.scan(map, followed)
+            held, missing = catalog.summary, lacking.union(self._disk.wanted()).difference(self._torn.copy())
+            lost = set(self._disk.losses.names())  # After the wanted, which become these.
+            progress = Progress(
+                objects=held.objects,
+                missing=len(lost.union(name_of(key) for key in missing)),
+                misplaced=held.misplaced,
+                waiting_for=follower.waiting_for,
+                stored_bytes=held.stored_bytes,
+                beyond_repair=len(lost.union(name_of(key) for key in missing & self._beyond_repair.copy())),
+                only_in_history=len(lost & self._disk.losses.only_in_history()),
+                hung=self._disk.is_hung(),
+                version=map.version,
+            )
+            if len(map.layouts) > 1:
+                progress.walked, progress.scans = mover.walked, held.scans
+                progress.to_move, progress.stuck = catalog.count_from(mover.passed), mover.stuck
+            self._disk.report(progress)
+            return thread_time() - began
+
+        return await self._catalog.call(scan)
+
+    async def _mend(self) -> None:
+        """Replace what a reader, the scrub or a follower noted."""
+        if await self._disk.forget_deletions_of_other_histories():
+            raise Unavailable("the store has a new history, which may hold names that were deleted here")
+        for key in self._disk.wanted():
+            if monotonic() >= self._torn.get(key, 0):
+                with suppress(Unavailable):
+                    await self._mend_one(key)
+
+    async def _mend_one(self, key: str) -> None:
+        name, condition = name_of(key), await self._disk.verify(key)
+        if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
+            try:
+                data = await self._maker.reader.get(name, None)
+            except Damaged:
+                self._beyond_repair.add(key)
+                if key in self._torn or await self._is_unpublished(name):
+                    self._torn[key] = monotonic() + TORN_RETRY_SECONDS
+                raise
+            except Lost:
+                # What is damaged here, and what most zones never had, was never acknowledged.
+                if (
+                    condition == "missing"
+                    and not (await self._maker.look(self._live.map, [name]))[name].is_deleted
+                ):
+                    self._disk.losses.note(name)
+            else:
+                self._torn.pop(key, None)
+                self._beyond_repair.discard(key)
+                await self._disk.put_fetched(encoded({name: data}, [key]), replaces=True)
+                await self._catalog.call(Catalog.offer_again, key)
+                logger.warning("restored the copy of %s on %s", key, self._live.me.name)
+        self._disk.stop_wanting(key)
+        self._beyond_repair.discard(key)
+        self._torn.pop(key, None)
+
+    async def _review_losses(self) -> None:
+        """Forget those that can be read again, are deleted, or were never published. `check` judges the rest."""
+        if not (names := self._disk.losses.names()):
+            return
+        for name, sighting in (await self._maker.look(self._live.map, names)).items():
+            with suppress(Unavailable):
+                if decoding(sighting.holdings):
+                    await self._maker.reader.get(name, None)
+                elif not (sighting.is_deleted or await self._is_unpublished(name)):
+                    continue
+                self._disk.losses.forget(name)
+
+    async def _scrub(self) -> None:
+        """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""
+        await asyncio.to_thread(self._disk.objects.tidy)
+        await asyncio.to_thread(self._disk.forget_old_deletions)
+        middle = 1 + int(random.random() * await self._catalog.call(Catalog.epoch_before, NO_EPOCH))
+        for epoch, least in (middle, 1), (NO_EPOCH, middle):
+            while (epoch := await self._catalog.call(Catalog.epoch_before, epoch)) >= least:
+                await self._scrub_epoch(epoch)
+
+    async def _scrub_epoch(self, epoch: int) -> None:
+        owed_bytes = 0
+        for key in unpack(await self._catalog.call(Catalog.entries, epoch)):
+            cost = SCRUB_LEAST_COST_BYTES
+            try:
+                cost = max(cost, len(await self._disk.objects.get(key)))
+            except Damaged:
+                self._disk.want(key)
+            except Absent:
+                await self._disk.verify(key)  # Its record's header may be damaged.
+            except Unavailable:
+                pass
+            if (owed_bytes := owed_bytes + cost) >= SCRUB_STEP_BYTES:
+                await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+                owed_bytes = 0
+        await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+
+
+async def _repeat(work: Callable[[], Awaitable[None]], rest_seconds: float, rest_ratio: float) -> NoReturn:
+    """Between runs, rest for `rest_seconds` and `rest_ratio` times as long as the last one took."""
+    while True:
+        began = monotonic()
+        await work()
+        await asyncio.sleep(rest_seconds + rest_ratio * (monotonic() - began))

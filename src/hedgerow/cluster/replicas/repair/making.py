@@ -1,0 +1,181 @@
+"""Reads objects in batches from whatever fragments there are, and makes other fragments of them."""
+
+import asyncio
+import random
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.messages import FETCH, SKIM
+from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.replicas.repair.census import unheard
+from hedgerow.cluster.replicas.repair.plans import decoding
+from hedgerow.cluster.replicas.stragglers import Patience, Stragglers
+from hedgerow.errors import Unavailable
+from hedgerow.storage.coding import fragments
+from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
+from hedgerow.storage.objects import Bytes, Damaged, epoch_of, is_intact
+from hedgerow.util.tasks import map_limited, offload
+
+_SINGLE_READS_AT_ONCE = 4
+
+
+@dataclass(slots=True)
+class Sighting:
+    """What the machines that answered list of one object. They have verified none of it."""
+
+    holdings: dict[str, list[Held]]
+    traces: list[str]
+    is_deleted: bool
+    """Whether any has noted its deletion."""
+    whole: set[str]
+
+    def is_leftover(self, map: Map, name: str) -> bool:
+        """Whether too few can ever have had it for a put to end: it is torn, under way, or being deleted.
+
+        Of the zones that are not whole, at most f have lost anything.
+        """
+        if decoding(self.holdings):
+            return False
+        for k in {1, *(k for held in self.holdings.values() for k, _ in held)}:
+            empty = {id for id, held in self.holdings.items() if all(it.k != k for it in held)} - set(
+                self.traces
+            )
+            for layout in map.layouts_of(epoch_of(name)):
+                may_have, may_have_had = (
+                    len(unheard(map, layout, ids)) for ids in (empty, empty & self.whole)
+                )
+                if may_have >= k and may_have_had >= k + layout.f:
+                    return False
+        return True
+
+
+class Maker:
+    def __init__(self, disk: Disk, peers: Peers) -> None:
+        self.reader = Reader(disk, peers)
+        self.patience = Patience()
+        self.stragglers = Stragglers(peers)
+        self._disk = disk
+        self._peers = peers
+        self._failing: set[str] = set()
+        """Those whose last fetch failed are asked last."""
+
+    async def look(self, map: Map, names: list[str]) -> dict[str, Sighting]:
+        replies = await self.stragglers.each(SKIM, [self._peers.live.node(id) for id in map.zones()], names)
+        whole = {id for id, reply in replies.items() if reply.whole_at is not None}
+        sightings = [Sighting({}, [], False, whole) for _ in names]
+        for id, reply in replies.items():
+            for sighting, found in zip(sightings, reply.found, strict=True):
+                sighting.holdings[id] = found.sound
+                sighting.is_deleted |= found.is_deleted
+                if found.damaged or found.is_missed:
+                    sighting.traces.append(id)
+        return dict(zip(names, sightings, strict=True))
+
+    async def read(
+        self, sightings: Mapping[str, Sighting]
+    ) -> tuple[dict[str, Bytes], dict[str, Unavailable]]:
+        """The objects, each checked against its name, and why the rest cannot be read."""
+        sources = {name: self._sources(name, sighting) for name, sighting in sightings.items()}
+        shares = defaultdict[str, list[str]](list)
+        for chosen in sources.values():
+            for key, id in chosen.items():
+                shares[id].append(key)
+        stored, failures = dict[str, bytes](), dict[str, Unavailable]()
+
+        async def fetch_share(id: str) -> None:
+            with suppress(Unavailable):
+                stored.update(await self.fetch(id, shares[id]))
+
+        async def search(name: str) -> None:
+            try:
+                objects[name] = await self.reader.get(name, None)
+            except Unavailable as error:
+                failures[name] = error
+
+        await asyncio.gather(*map(fetch_share, shares))
+        objects = await offload(sum(map(len, stored.values())), _decoded, sources, stored)
+        await map_limited(search, [it for it in sightings if it not in objects], _SINGLE_READS_AT_ONCE)
+        return objects, failures
+
+    async def fetch(self, id: str, keys: list[str]) -> dict[str, bytes]:
+        """What one machine has under these keys, unchecked."""
+        found, node = dict[str, bytes](), self._peers.live.node(id)
+        while keys:
+            if id == self._peers.live.me.id:
+                reading = self._disk.objects.read_many([(key, 0, None) for key in keys])
+            else:
+                reading = FETCH.call(self._peers, node, keys)
+            try:
+                answers = await self.patience.wait(node, reading)
+            except Unavailable:
+                self._failing.add(id)
+                raise
+            self._failing.discard(id)
+            found.update((key, data) for key, data in zip(keys, answers, strict=False) if data is not None)
+            keys = keys[len(answers) :]
+        return found
+
+    async def make(self, keys: list[str]) -> dict[str, bytes]:
+        """What is to be stored under each of these keys, leaving out those whose objects cannot be read."""
+        sightings = await self.look(self._peers.live.map, sorted(set(map(name_of, keys))))
+        objects, _ = await self.read({name: it for name, it in sightings.items() if decoding(it.holdings)})
+        return await offload(sum(map(len, objects.values())), encoded, objects, keys)
+
+    def _sources(self, name: str, sighting: Sighting) -> dict[str, str]:
+        """By key, the machines to read. Pieces come before parity."""
+        k, me = min(decoding(sighting.holdings), default=0), self._peers.live.me.id
+        offers = [
+            (id in self._failing, each, id != me, random.random(), id)
+            for id, held in sighting.holdings.items()
+            for each in held
+            if each.k == k
+        ]
+        chosen: dict[str, str] = {}
+        for _, held, _, _, id in sorted(offers):
+            if len(chosen) < k:
+                chosen.setdefault(key_of(name, held), id)
+        return chosen
+
+
+async def sound(stored: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Those that pass their checksums."""
+
+    def check() -> dict[str, bytes]:
+        return {key: data for key, data in stored.items() if fragments.is_sound(key, data)}
+
+    return await offload(sum(map(len, stored.values())), check)
+
+
+def encoded(objects: Mapping[str, Bytes], keys: Iterable[str]) -> dict[str, bytes]:
+    wanted, made = defaultdict[str, list[str]](list), dict[str, bytes]()
+    for key in keys:
+        wanted[name_of(key)].append(key)
+    for name, own in wanted.items():
+        if name in objects:
+            made.update(zip(own, fragments.stored(name, objects[name], list(map(held_of, own))), strict=True))
+    return made
+
+
+def decoded(name: str, stored: Mapping[str, bytes]) -> bytes | None:
+    """The object, if these fragments of one k give it."""
+    with suppress(Damaged, ValueError):
+        if (data := stored.get(name)) is None:
+            parts = [fragments.unpack(name, each) for each in stored.values()]
+            (cut,) = {fragment.cut for fragment, _ in parts}
+            data = cut.decode({fragment.number: body for fragment, body in parts})
+        if is_intact(name, data):
+            return data
+    return None
+
+
+def _decoded(sources: Mapping[str, Collection[str]], stored: Mapping[str, bytes]) -> dict[str, Bytes]:
+    found = (
+        (name, decoded(name, {key: stored[key] for key in keys if key in stored}))
+        for name, keys in sources.items()
+    )
+    return {name: data for name, data in found if data is not None}

@@ -1,0 +1,76 @@
+"""What a keeper says to the `blobs` role of other nodes. Entries and keys are joined, in binary."""
+
+import msgspec
+
+from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.replicas.messages import Cursor, Era
+
+
+class FeedRequest(msgspec.Struct):
+    node: str
+    era: Era
+    cursor: Cursor
+    positions: bytes
+    """For each slot, the caller's position in its row. If there are none, it wants no entries."""
+    f: int
+
+
+class FeedPage(msgspec.Struct):
+    cursor: Cursor
+    """Where to go on from."""
+    entries: bytes
+    """Of the objects that the caller owns."""
+    unsettled: list[int]
+    """The epochs in which it may have been a spare."""
+    more: bool
+    settled: int
+    """Every node but the caller has what it owns of the feed up to this position."""
+    scans: int
+    """How many scans of the folder had ended before this page was read."""
+    whole: bool
+    era: Era
+    version: int
+    """Both are of the map that the keeper follows."""
+
+
+class ListRequest(msgspec.Struct):
+    start: bytes
+    last_epoch: int
+    slots: bytes
+    """A byte for each slot, nonzero if the caller wants its entries."""
+
+
+class ListPage(msgspec.Struct):
+    entries: bytes
+    end: bytes
+    """It has all that sort before this."""
+    version: int
+    """Of the map that the keeper followed when it listed them."""
+    whole: bool
+
+
+class Gift(msgspec.Struct):
+    stored: dict[str, bytes]
+    """By key."""
+    replaces: bool
+    """Whether to write even those that the holder has."""
+    undeletes: list[str]
+    """The names to store even if the holder has noted them as deleted."""
+
+
+class Versioned(msgspec.Struct):
+    version: int
+    """Of the caller's map."""
+    keys: list[str]
+
+
+FEED = Method[FeedRequest, FeedPage]("blobs", "feed")
+LIST = Method[ListRequest, ListPage]("blobs", "list")
+MAKE = Method[list[str], dict[str, bytes]]("blobs", "make")
+"""Rebuild these fragments from those of any machines, and answer with those that could be."""
+GIVE = Method[Gift, bool]("blobs", "give")
+"""It answers whether users are keeping the node busy."""
+READ_BACK = Method[Versioned, list[bytes | None]]("blobs", "read_back")
+"""The digest of what is durably stored under each key. No drop for an older map will take it away."""
+DROP = Method[Versioned, None]("blobs", "drop")
+"""The keeper does it soon, unless it has a newer map by then."""

@@ -1,0 +1,248 @@
+"""Finds the objects that are not as the map wants them, and has them placed. Every keeper runs one.
+
+During a move, each slot belongs to the first machine of its row that is at work. That machine walks its slots in the
+order of names, and reports how far it has come under this version of the map. Whoever sees that all slots are done
+ends the move. Nothing else is saved: a walk starts again from the watermark, and passes quickly over what is in place.
+
+Between moves, a machine sees to what it holds out of place: as a spare, with a low k, or on an old disk.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import nullcontext, suppress
+from typing import NoReturn
+
+import numpy as np
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
+from hedgerow.cluster.replicas.messages import STATUS, NodeStatus, Walked
+from hedgerow.cluster.replicas.names import (
+    END,
+    NAME,
+    Entries,
+    Mask,
+    are_long,
+    batches,
+    epoch_at,
+    ks_of,
+    one_for_each,
+    slots_of,
+    start_of,
+    unpack,
+)
+from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
+from hedgerow.cluster.replicas.repair.census import Census, unheard
+from hedgerow.cluster.replicas.repair.duties import positions
+from hedgerow.cluster.replicas.repair.making import Maker
+from hedgerow.cluster.replicas.repair.messages import LIST, ListRequest
+from hedgerow.cluster.replicas.repair.placing import Placer
+from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.util.tasks import map_limited
+
+BATCHES_AT_ONCE = 3
+BUSY_REST_RATIO = 1
+"""While users put or read, it places one batch at a time, and rests this many times as long after each."""
+REST_SECONDS = 1.0
+POLL_SECONDS = 0.2
+POLLS_A_SECOND = 30
+LAGGARD_SECONDS = 5
+"""A machine that answers, but whose keeper takes longer than this to follow a new map, counts as away."""
+STOPPED_SECONDS = 20
+WATERMARK_SECONDS = 30
+"""A step of the watermark is a new version, which costs each mover about a second."""
+
+logger = logging.getLogger(__name__)
+
+
+class Mover:
+    def __init__(
+        self,
+        peers: Peers,
+        catalog: CatalogThread,
+        maker: Maker,
+        is_unpublished: Callable[[str], Awaitable[bool]],
+    ) -> None:
+        self.walked = Walked()
+        self.passed = start_of(0)
+        """How far all walks have come, at the most, towards the last layout."""
+        self.stuck = 0
+        self._peers = peers
+        self._live = peers.live
+        self._catalog = catalog
+        self._maker = maker
+        self._is_unpublished = is_unpublished
+        self._placer = Placer(peers, maker)
+        self._scans: dict[str, tuple[int, float]] = {}
+        """Each keeper's count, and since when it has had that."""
+        self._busy_turn = asyncio.Lock()
+        self._version, self._version_seen_at = 0, 0.0
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._work_forever())
+            group.create_task(self._end_moves())
+
+    async def _work_forever(self) -> NoReturn:
+        while True:
+            map, began, rest_seconds = self._live.map, time.monotonic(), REST_SECONDS
+            try:
+                if len(map.layouts) > 1:
+                    await self._walk(map)
+                else:
+                    await self._tidy(map)
+                    rest_seconds += (time.monotonic() - began) / 2
+            except Unavailable as error:
+                logger.debug("cannot move objects now: %s", error)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._live.newer(map.version), rest_seconds)
+
+    async def _walk(self, map: Map) -> None:
+        team = await self._team(map)
+        if self.walked[:2] != (map.version, team):
+            self.walked = Walked(map.version, team, start_of(map.watermark))
+        slots, start, stuck = share_of(map.layout, team, self._live.me.id), self.walked.end, list[str]()
+        while start != END and slots.any():
+            census = await self._census(map, start, slots)
+            await self._walk_page(census, team, stuck)
+            start = census.end
+        self.stuck = len(stuck)
+
+    async def _walk_page(self, census: Census, team: Collection[str], stuck: list[str]) -> None:
+        """It goes on past an object that is stuck, but then reports no more progress."""
+        runs = {run[:1].astype(NAME).tobytes(): run for run in batches(one_for_each(census.untidy(), NAME))}
+
+        def report() -> None:
+            if not stuck:
+                self.walked = self.walked._replace(end=next(iter(runs), census.end))
+
+        async def place(first: bytes) -> None:
+            for name in sorted(await self._place(census.map, team, runs[first])):
+                if not await self._is_unpublished(name):
+                    stuck.append(name)
+            del runs[first]
+            report()
+
+        report()
+        await map_limited(place, list(runs), BATCHES_AT_ONCE)
+
+    async def _census(self, map: Map, start: bytes, slots: Mask) -> Census:
+        """It has every object that an older layout has acknowledged, or ever will.
+
+        Such an object is in more than f zones, and a keeper lists its disk after it has fenced off older puts.
+        """
+        nodes = [self._live.node(id) for id in map.zones()]
+        pages = await self._maker.stragglers.each(
+            LIST, nodes, ListRequest(start, epoch_at(END), slots.tobytes())
+        )
+        heard = {id for id, page in pages.items() if page.whole and page.version >= map.version}
+        if any(len(unheard(map, layout, heard)) > layout.f for layout in map.layouts[:-1]):
+            raise Unavailable("too few machines are whole to tell what there is to move")
+        return Census.of(map, {id: page for id, page in pages.items() if page.version >= map.version})
+
+    async def _end_moves(self) -> NoReturn:
+        since = 0
+        while True:
+            if (map := self._live.map).layout.since != since:
+                since, self.passed = map.layout.since, start_of(0)
+            if len(map.layouts) == 1:
+                self.stuck = 0
+                await self._live.newer(map.version)
+                continue
+            with suppress(Unavailable):
+                await self._advance(map)
+            await asyncio.sleep(max(POLL_SECONDS, len(map.machines) / POLLS_A_SECOND))
+
+    async def _advance(self, map: Map) -> None:
+        end = walked_by_all(map, await self._statuses(map))
+        self.passed = max(self.passed, end)
+        if end == END:
+            with suppress(InvalidInput):  # The voters or the index have yet to move.
+                await self._live.commit(changes.finished(map))
+                return
+        if epoch_at(end) > max(map.watermark, 1) and (
+            end == END or self._age_seconds(map) > WATERMARK_SECONDS
+        ):
+            await self._live.commit(changes.advanced(map, epoch_at(end)))
+
+    async def _tidy(self, map: Map) -> None:
+        """It leaves an object until all that are to own it are up."""
+        if not (epochs := await self._catalog.call(Catalog.misplacing)):
+            return
+        layout, team = map.layout, await self._team(map)
+        away = [positions(layout, id) for id in layout.machines if id not in team]
+        first_away = np.min([positions(layout), *away], axis=0)
+        for epoch in epochs:
+            entries = one_for_each(await self._catalog.call(Catalog.misplaced, epoch), NAME)
+            ks = np.where(are_long(entries), layout.k, np.minimum(ks_of(entries), layout.k))
+            due = entries[first_away[slots_of(entries)] >= np.maximum(ks + layout.f, LEAST_OWNERS)]
+            await map_limited(lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE)
+
+    async def _place(self, map: Map, team: Collection[str], entries: Entries) -> set[str]:
+        async with self._busy_turn if self._placer.are_users_busy else nullcontext():
+            if self._live.map.version != map.version:
+                raise Unavailable("the map has changed")
+            began, keys = time.monotonic(), unpack(entries)
+            sightings = await self._maker.look(map, [name_of(key) for key in keys])
+            for key in keys if len(map.layouts) == 1 else ():
+                if self._is_for_another(map.layout, team, key, sightings[name_of(key)].holdings):
+                    del sightings[name_of(key)]
+            left = await self._placer.place(map, team, sightings)
+            if self._placer.are_users_busy:
+                await asyncio.sleep(BUSY_REST_RATIO * (time.monotonic() - began))
+            return left
+
+    def _is_for_another(self, layout: Layout, team: Collection[str], key: str, holdings: Holdings) -> bool:
+        """All who hold an object with a low k see that. The first of its owners to have such a fragment recodes it."""
+        me, k = self._live.me.id, held_of(key).k
+        owners = enumerate(layout.owners(slot_of(key), k))
+        holders = [id for at, id in owners if id in team and fragment_at(at, k) in holdings.get(id, ())]
+        return me in holders[1:] and len(holdings[me]) <= len(holdings[holders[0]])
+
+    async def _team(self, map: Map) -> tuple[str, ...]:
+        """The machines of the last layout that are at work under this map."""
+        while True:
+            statuses = await self._statuses(map)
+            team = tuple(
+                sorted(id for id, it in statuses.items() if it.version >= map.version and not it.hung)
+            )
+            if len(team) == len(statuses) or self._age_seconds(map) > LAGGARD_SECONDS:
+                return team
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _statuses(self, map: Map) -> dict[str, NodeStatus]:
+        """Without those whose keepers have stopped in the middle of a move."""
+        nodes = [self._live.node(id) for id in map.layout.machines]
+        statuses, now = await self._maker.stragglers.each(STATUS, nodes, None), time.monotonic()
+        for id, status in statuses.items():
+            if not status.scans or self._scans.get(id, (0, now))[0] != status.scans:
+                self._scans[id] = status.scans, now
+        return {id: it for id, it in statuses.items() if now - self._scans[id][1] < STOPPED_SECONDS}
+
+    def _age_seconds(self, map: Map) -> float:
+        if map.version > self._version:
+            self._version, self._version_seen_at = map.version, time.monotonic()
+        return time.monotonic() - self._version_seen_at
+
+
+def share_of(layout: Layout, team: Collection[str], id: str) -> Mask:
+    """The slots that a machine walks. One whose row has none of the team is everybody's."""
+    first = np.min([positions(layout), *(positions(layout, each) for each in team)], axis=0)
+    return np.asarray((positions(layout, id) == first) & (id in team))
+
+
+def walked_by_all(map: Map, statuses: Mapping[str, NodeStatus]) -> bytes:
+    """Every slot has been walked up to here. Machines may differ on who is at work."""
+    done = np.zeros(SLOTS, np.bool_)
+    for id, status in sorted(statuses.items(), key=lambda pair: pair[1].walked.end, reverse=True):
+        if status.walked.version == map.version:
+            done |= share_of(map.layout, status.walked.team, id)
+            if done.all():
+                return status.walked.end
+    return start_of(map.watermark)
