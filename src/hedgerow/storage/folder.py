@@ -67,6 +67,9 @@ def _threads(pid: int, purpose: str) -> Pool:
 
 
 class FolderObjects(Local):
+    _names = NAME
+    _matches = staticmethod(matches)
+
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
         self._root = str(self.path)
@@ -88,7 +91,7 @@ class FolderObjects(Local):
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
         """The bytes, if they are few, intact, and can be had without waiting for the disk."""
         data = self._read_now(name, *extent(span))
-        return data if data is not None and matches(name, span, data) else None
+        return data if data is not None and self._matches(name, span, data) else None
 
     def place(self, name: str) -> Place | None:
         return os.fsencode(self.file(name)), 0
@@ -142,7 +145,7 @@ class FolderObjects(Local):
         await self._in_thread("write", lambda: sync_folder(self.epoch_folder(epoch)))
 
     def file(self, name: str) -> str:
-        if not NAME.fullmatch(name):
+        if not self._names.fullmatch(name):
             raise ValueError(f"{name!r} is not the name of an object")
         return f"{self._root}/{prefix_of(name)}/{name}"
 
@@ -169,7 +172,7 @@ class FolderObjects(Local):
     def list_names(self, epoch: int) -> list[str]:
         prefix = epoch_prefix(epoch)
         entries = _list(self.epoch_folder(epoch))
-        return [entry for entry in entries if entry.startswith(prefix) and NAME.fullmatch(entry)]
+        return [entry for entry in entries if entry.startswith(prefix) and self._names.fullmatch(entry)]
 
     def room(self) -> int:
         """How many more bytes of objects the disk takes."""
@@ -264,7 +267,7 @@ class FolderObjects(Local):
 
     def _get(self, name: str, span: Span | None) -> Bytes:
         data = self._read(name, *extent(span))
-        if not matches(name, span, data):
+        if not self._matches(name, span, data):
             raise Damaged(f"the copy of {name} in {self._root} is damaged")
         return data
 

@@ -5,13 +5,7 @@ from collections.abc import Collection, Mapping
 from typing import Literal, NamedTuple
 
 from hedgerow.cluster.map.record import Map
-
-
-class Held(NamedTuple):
-    """A fragment. With k = 1 it is a whole copy, and its number says nothing."""
-
-    k: int
-    number: int
+from hedgerow.storage.coding.keys import Held
 
 
 class Report(NamedTuple):

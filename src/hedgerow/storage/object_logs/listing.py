@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_64_digest
 
 from hedgerow.storage.object_logs import synced
@@ -28,6 +29,8 @@ from hedgerow.storage.object_logs.records import (
 )
 
 LOG = "log"
+KEPT = np.dtype([("name", "S24"), ("k", "u1"), ("number", "u1"), ("length", "<u8")])
+"""A copy or a fragment, with the length of what is stored."""
 
 LONGEST_TAIL = 512
 LONGEST_QUIET_TAIL = 4
@@ -44,6 +47,9 @@ _FIELDS = struct.Struct("<Q8sQQ8s")
 """The `Position` that the index reaches, and the count and checksum of its entries. Their own checksum follows."""
 _HEADER_BYTES = _FIELDS.size + 8
 _ENTRY = struct.Struct("<20sQI")
+"""An object's hash, its record's offset, and its length. A fragment has its k and number in the offset's last bytes."""
+_OFFSET_BITS = 48
+_OFFSET_MASK = (1 << _OFFSET_BITS) - 1
 _ENTRIES = np.dtype([("digest", f"V{DIGEST_BYTES}"), ("offset", "<u8"), ("length", "<u4")])
 _NAMES = np.dtype([("epoch", ">u4"), ("digest", f"V{DIGEST_BYTES}")])
 
@@ -82,14 +88,26 @@ class Listing:
         self._close(self.log.descriptor)
 
     def find(self, digest: bytes) -> list[Record]:
-        """The records of an object, from the part of the index where its hash belongs. Damage can mislead it."""
+        """The records of a key, from the part of the index where its hash belongs. Damage can mislead it."""
+        return [record for record in self.find_any(digest[:DIGEST_BYTES]) if record.digest == digest]
+
+    def find_any(self, digest: bytes) -> list[Record]:
+        """`find` for all the keys of an object."""
         parts = self._entries_around(digest), self.view.tail, self._unsettled
         return [record for part in parts for record in self._in(part, digest)]
 
     def find_many(self, digests: Collection[bytes]) -> dict[bytes, list[Record]]:
         """`find` for each, leaving out those that have no record."""
-        if len(digests) * _ENTRIES_A_FIND < self.view.indexed + len(self.view.tail) // _ENTRY.size:
-            return {digest: records for digest in digests if (records := self.find(digest))}
+        found: dict[bytes, list[Record]] = {}
+        for record in self.find_all({digest[:DIGEST_BYTES] for digest in digests}):
+            if record.digest in digests:
+                found.setdefault(record.digest, []).append(record)
+        return found
+
+    def find_all(self, digests: Collection[bytes]) -> list[Record]:
+        """`find_any` for each."""
+        if len(digests) * _ENTRIES_A_FIND <= self.view.indexed + len(self.view.tail) // _ENTRY.size:
+            return [record for digest in digests for record in self.find_any(digest)]
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
         wanted = np.frombuffer(b"".join(digest[:8] for digest in digests), ">u8").astype(np.uint64)
         starts = entries.view(">u8")[:: _ENTRY.size // 8].astype(np.uint64)
@@ -97,22 +115,23 @@ class Listing:
             (wanted.min() <= starts) & (starts <= wanted.max())
         )  # Most callers go in order.
         likely = entries[near[np.isin(starts[near], wanted)]]
-        found: dict[bytes, list[Record]] = {}
-        for record in map(Record._make, likely.tolist()):
-            if record.digest in digests and record.end <= self.log.size:
-                found.setdefault(record.digest, []).append(record)
-        return found
+        records = map(_record, likely.tolist())
+        return [it for it in records if it.digest[:DIGEST_BYTES] in digests and it.end <= self.log.size]
 
     def search(self, digest: bytes) -> list[Record]:
         """`find`, for certain, at the cost of reading the whole index."""
-        return list(self._in(self._entries() + self._unsettled, digest))
+        records = self._in(self._entries() + self._unsettled, digest[:DIGEST_BYTES])
+        return [record for record in records if record.digest == digest]
 
-    def names(self) -> bytes:
-        """In binary, one for each record."""
+    def kept(self) -> NDArray[np.void]:
+        """One `KEPT` for each record."""
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
         names = np.empty(len(entries), _NAMES)
         names["epoch"], names["digest"] = self.log.epoch, entries["digest"]
-        return names.tobytes()
+        kept, held = np.empty(len(entries), KEPT), entries["offset"] >> _OFFSET_BITS
+        kept["name"], kept["length"] = names.view(KEPT["name"]), entries["length"]
+        kept["k"], kept["number"] = np.maximum(held & 255, 1), held >> 8
+        return kept
 
     def save_if_due(self) -> None:
         is_quiet = abs(time.time() - self.log.status.st_mtime) > QUIET_SECONDS
@@ -123,13 +142,13 @@ class Listing:
                     self._save(self._entries())
 
     def settle(self, digests: Collection[bytes]) -> None:
-        self.log.settle(record for found in self.find_many(digests).values() for record in found)
+        self.log.settle(self.find_all(digests))
 
     def torn_beyond(self, length: int) -> list[bytes]:
         """The hashes of the records that end beyond this length of the log, and are not intact."""
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
-        late = entries[entries["offset"] + entries["length"] + HEADER_BYTES + SEAL_BYTES > length]
-        records = map(Record._make, late[np.argsort(late["offset"])].tolist())
+        ends = (entries["offset"] & _OFFSET_MASK) + entries["length"] + HEADER_BYTES + SEAL_BYTES
+        records = sorted(map(_record, entries[ends > length].tolist()), key=lambda record: record.offset)
         return [record.digest for record in records if not self.log.is_intact(record)]
 
     def note_synced(self) -> None:
@@ -141,13 +160,13 @@ class Listing:
     def erase(self, digests: Collection[bytes]) -> None:
         """Call it while `changing`. If it is cut short, the index may still list what is gone."""
         entries = np.frombuffer(self._entries(), _ENTRIES)
-        doomed = np.array([digest in digests for digest in entries["digest"].tolist()], np.bool_)
+        doomed = np.array([_record(entry).digest in digests for entry in entries.tolist()], np.bool_)
         if doomed.all():
             with self.log.at_rest() as at_rest:
                 if at_rest and not self._unsettled and not self.view.has_blind_spot:
                     return self._unlink(_DRAFT, _INDEX, synced.SYNCED, LOG)
         if doomed.any():
-            for record in map(Record._make, entries[doomed].tolist()):
+            for record in map(_record, entries[doomed].tolist()):
                 self.log.erase(record.offset, min(record.end, self.view.position.offset - SEAL_BYTES))
             os.fdatasync(self.log.descriptor)
             try:
@@ -174,7 +193,7 @@ class Listing:
         settled: list[bytes] = []
         unsettled: list[bytes] = []
         for record, end in self.log.walk(position):
-            (settled if end else unsettled).append(_ENTRY.pack(*record))
+            (settled if end else unsettled).append(_entry(record))
             position = end or position
             if len(settled) > LONGEST_TAIL and not self.log.waits:
                 raise BlockingIOError
@@ -220,7 +239,7 @@ class Listing:
     def _in(self, entries: bytes, digest: bytes) -> Iterator[Record]:
         found = -1
         while (found := entries.find(digest, found + 1, len(entries) - _ENTRY.size + DIGEST_BYTES)) >= 0:
-            record = Record._make(_ENTRY.unpack_from(entries, found))
+            record = _record(_ENTRY.unpack_from(entries, found))
             if found % _ENTRY.size == 0 and record.end <= self.log.size:
                 yield record
 
@@ -250,6 +269,18 @@ class Listing:
         os.close(descriptor)
         if self._index is not None:
             os.close(self._index)
+
+
+def _entry(record: Record) -> bytes:
+    held = int.from_bytes(record.digest[DIGEST_BYTES:], "little")
+    return _ENTRY.pack(record.digest, held << _OFFSET_BITS | record.offset, record.length)
+
+
+def _record(entry: tuple[bytes, int, int]) -> Record:
+    digest, offset, length = entry
+    if held := offset >> _OFFSET_BITS:
+        digest += held.to_bytes(2, "little")
+    return Record(digest, offset & _OFFSET_MASK, length)
 
 
 @contextmanager

@@ -12,12 +12,17 @@ from pathlib import Path
 from time import monotonic
 from typing import NamedTuple, TypeAlias, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 from hedgerow.errors import Unavailable
 from hedgerow.storage import cold
+from hedgerow.storage.coding.fragments import is_sound
+from hedgerow.storage.coding.keys import KEY, Held, held_of, key_of, name_of
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import records, synced, writes
 from hedgerow.storage.object_logs.changes import Changes
-from hedgerow.storage.object_logs.listing import LOG, Listing, View, changing
+from hedgerow.storage.object_logs.listing import KEPT, LOG, Listing, View, changing
 from hedgerow.storage.object_logs.places import Places
 from hedgerow.storage.objects import (
     NAME_LENGTH,
@@ -60,8 +65,23 @@ class _Put(NamedTuple):
     """Its epoch, and whether it may use the reserve. One write has puts of one kind."""
 
 
+def keys_in(kept: NDArray[np.void]) -> list[str]:
+    names = kept["name"].tobytes().hex(" ", KEPT["name"].itemsize).split()
+    return list(map(key_of, names, map(Held, kept["k"].tolist(), kept["number"].tolist())))
+
+
 class LoggedObjects(FolderObjects):
-    """Put from one event loop. An object that has a file is read from there, and put there again."""
+    """Put from one event loop. An object that has a file is read from there, and put there again.
+
+    It keeps fragments too. Where a method takes a name, any key will do, and stands for that one copy or fragment.
+    But `delete` and `settle` take all that there is of an object.
+    """
+
+    _names = KEY
+
+    @staticmethod
+    def _matches(name: str, span: Span | None, data: Bytes) -> bool:
+        return matches(name, span, data) if span else is_sound(name, data)
 
     def __init__(self, path: str | Path, on_doubt: Callable[[str], None] = lambda _: None) -> None:
         """`on_doubt` hears of each copy that a failed append has left in a log, since it may have holes."""
@@ -112,7 +132,7 @@ class LoggedObjects(FolderObjects):
         return await self._in_thread("read", lambda: self._get(name, span)) if cached is None else cached
 
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
-        if (data := self._places.read(name, span)) is not None and matches(name, span, data):
+        if (data := self._places.read(name, span)) is not None and self._matches(name, span, data):
             return data
         return super().get_cached(name, span)
 
@@ -174,6 +194,30 @@ class LoggedObjects(FolderObjects):
             held.update(hashes[digest] for digest in logged)
         return held | super().holding(set(names) - held)
 
+    def keys_of(self, names: Iterable[str]) -> dict[str, list[str]]:
+        """What is here of each object, intact or not, leaving out those of which nothing is."""
+        keys = set[str]()
+        for epoch, group in groupby(sorted(names), epoch_of):
+            wanted, prefix = set(group), epoch_prefix(epoch)
+            logged = self._with_log(epoch, partial(Listing.find_all, digests=set(map(hash_of, wanted))))
+            keys.update(prefix + record.digest.hex() for record in logged or ())
+            with suppress(FileNotFoundError, NotADirectoryError):
+                files = os.listdir(self.epoch_folder(epoch))
+                keys.update(file for file in files if name_of(file) in wanted and KEY.fullmatch(file))
+        return {name: list(group) for name, group in groupby(sorted(keys), name_of)}
+
+    async def delete(self, names: Sequence[str]) -> None:
+        """It reads each index whole, since a damaged one must not hide a fragment."""
+
+        def keys() -> list[str]:
+            doomed, found = np.frombuffer(bytes.fromhex("".join(names)), KEPT["name"]), set(names)
+            for epoch in set(map(epoch_of, names)):
+                kept = self.list_kept(epoch, lengths=False)
+                found.update(keys_in(kept[np.isin(kept["name"], doomed)]))
+            return sorted(found)
+
+        await super().delete(await self._in_thread("write", keys))
+
     def log_file(self, epoch: int) -> str:
         return f"{self.epoch_folder(epoch)}/{LOG}"
 
@@ -185,8 +229,17 @@ class LoggedObjects(FolderObjects):
 
     def list_binary(self, epoch: int) -> bytes:
         """The same, joined. An object that was stored twice is there twice."""
-        files = bytes.fromhex("".join(super().list_names(epoch)))
-        return (self._with_log(epoch, Listing.names) or b"") + files
+        return self.list_kept(epoch, lengths=False)["name"].tobytes()
+
+    def list_kept(self, epoch: int, *, lengths: bool = True) -> NDArray[np.void]:
+        """A `KEPT` for each record and file. Without `lengths`, those of files are 0."""
+        files = []
+        for key in super().list_names(epoch):
+            with suppress(FileNotFoundError):
+                length = os.stat(self.file(key)).st_size if lengths else 0
+                files.append((bytes.fromhex(name_of(key)), *held_of(key), length))
+        logged = self._with_log(epoch, Listing.kept)
+        return np.array(files, KEPT) if logged is None else np.concatenate([logged, np.array(files, KEPT)])
 
     def _is_shared(self) -> bool:
         return monotonic() < self._shared_until

@@ -13,11 +13,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
-from blake3 import blake3
 from xxhash import xxh3_64_digest
 
+from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.folder import read_without_waiting
-from hedgerow.storage.objects import Bytes
+from hedgerow.storage.objects import Bytes, epoch_prefix
 
 LARGEST_BYTES = 2 << 20
 DIGEST_BYTES = 20
@@ -31,6 +31,8 @@ _FIELDS = struct.Struct("<8s20sI8s")
 HEADER_BYTES = _FIELDS.size + SEAL_BYTES
 _FRAME_BYTES = HEADER_BYTES + SEAL_BYTES
 _NONCE_BYTES = 8
+_OF_A_FRAGMENT = 1 << 31
+"""Added to the length. The first two of the random bytes are then its k and its number."""
 _SEARCH_BYTES = 64 << 10
 _BLOCK_BYTES = 4096
 _FOLIO_BYTES = 2 << 20
@@ -43,6 +45,7 @@ _fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
 class Record(NamedTuple):
     digest: bytes
+    """Its key without the epoch: the object's hash, and for a fragment two more bytes."""
     offset: int
     length: int
     """Of the object."""
@@ -69,7 +72,8 @@ class Position(NamedTuple):
 
 def frame(epoch: int, digest: bytes, data: Bytes, nonce: bytes = b"") -> tuple[bytes, Bytes, bytes]:
     """No seal has the magic's first byte, or the next record could complete one that was cut short, and be lost."""
-    fields = _FIELDS.pack(_MAGIC, digest, len(data), nonce or os.urandom(_NONCE_BYTES))
+    length = len(data) + _OF_A_FRAGMENT * bool(held := digest[DIGEST_BYTES:])
+    fields = _FIELDS.pack(_MAGIC, digest, length, held + (nonce or os.urandom(_NONCE_BYTES)))
     seal = xxh3_64_digest(fields, epoch)
     return frame(epoch, digest, data, seal) if _MAGIC[0] in seal else (fields + seal, data, seal)
 
@@ -84,7 +88,9 @@ def frames(epoch: int, objects: Sequence[tuple[bytes, Bytes]]) -> list[Bytes]:
 
 def glance(header: Bytes, offset: int) -> Record | None:
     """What a header says, if it looks like one."""
-    magic, digest, length, _ = _FIELDS.unpack_from(header)
+    magic, digest, length, nonce = _FIELDS.unpack_from(header)
+    if length >= _OF_A_FRAGMENT:
+        digest, length = digest + nonce[:2], length - _OF_A_FRAGMENT
     return Record(digest, offset, length) if magic == _MAGIC and length <= LARGEST_BYTES else None
 
 
@@ -143,7 +149,7 @@ class LogFile:
 
     def is_intact(self, record: Record) -> bool:
         data = self.read_object(record)
-        return data is not None and blake3(data).digest(DIGEST_BYTES) == record.digest
+        return data is not None and is_sound(epoch_prefix(self.epoch) + record.digest.hex(), data)
 
     def walk(self, start: Position) -> Iterator[tuple[Record, Position | None]]:
         """Each record from here on, with its end. Only a log that waits searches beyond a gap.
