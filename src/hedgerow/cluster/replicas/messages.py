@@ -1,80 +1,144 @@
 """What nodes say to each other's `blobs` role."""
 
 import asyncio
-import struct
-from typing import Generic, Literal, NamedTuple, TypeAlias, TypeVar
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import accumulate, chain, pairwise
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
+from msgspec import msgpack
 
+from hedgerow.cluster.calls.frames import size_of
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.coverage import Report
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage.coding.keys import Given, Held, Read
 from hedgerow.storage.cold import is_cold
 from hedgerow.storage.copies import Verdict
-from hedgerow.storage.objects import NAME_LENGTH, Bytes
+from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
 
 N = TypeVar("N", int, str)
-Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
+_LENGTH_BYTES = 4
+_COPIED_BYTES = 32 << 10
+"""A smaller part is copied out of its message, so that whoever keeps it does not keep all of that."""
 
 
-class Read(msgspec.Struct, array_like=True):
-    name: str
-    offset: int
-    length: int | None
-    layout: str = ""
-    """Only a node that has the same layout may say that the object is absent."""
+class Stale(Unavailable):
+    """A holder refused a put that was made for an older layout than the one which this version of the map brought."""
+
+    def __init__(self, since: int) -> None:
+        super().__init__(f"objects go by version {since} of the cluster's map now")
+        self.since = since
+
+
+class Taken(NamedTuple):
+    fence: int
+    """A put for an older layout than this does not count."""
+    free_share: float
+
+    def check(self, since: int) -> "Taken":
+        if self.fence > since:
+            raise Stale(self.fence)
+        return self
+
+
+class PutHead(NamedTuple):
+    since: int
+    uses_reserve: bool
+    is_cold: bool
+    lengths: dict[str, int]
+    """By key."""
 
 
 class _Put:
-    """The request is a name, whether it may use the reserve and is cold, and the bytes. It answers the free share."""
+    """Store copies and fragments, given in parts by key."""
 
     name = "put"
-    _HEAD = struct.Struct(f"{NAME_LENGTH}s??")
-    _PARTS = 1 << 31
+    _head, taken = msgpack.Decoder(PutHead).decode, msgpack.Decoder(Taken).decode
 
-    def start(self, peers: Peers, node: Node, name: str, data: Bytes) -> asyncio.Future[bytes]:
+    async def call(self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]) -> Taken:
+        return self.taken(await self.start(peers, node, since, kept)).check(since)
+
+    def start(
+        self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]
+    ) -> asyncio.Future[bytes]:
+        """The answer counts only once it is `taken`, and has passed its `check`."""
+        head = PutHead(since, reserve_is_open(), is_cold(), {key: size_of(it) for key, it in kept.items()})
         try:
-            head = self._HEAD.pack(name.encode(), reserve_is_open(), is_cold())
-            return peers.start(node, "blobs", self.name, [head, data])
+            return peers.start(node, "blobs", self.name, _joined(head, chain(*kept.values())))
         except Unavailable as error:
             refused = asyncio.get_running_loop().create_future()
             refused.set_exception(error)
             return refused
 
-    def request(self, body: Bytes) -> tuple[str, bool, bool, memoryview]:
-        name, uses_reserve, cold = self._HEAD.unpack_from(body)
-        return name.decode(), uses_reserve, cold, memoryview(body)[self._HEAD.size :]
-
-    def answer(self, free_share: float) -> bytes:
-        return int(free_share * self._PARTS).to_bytes(4)
-
-    def free_share(self, answer: Bytes) -> float:
-        return int.from_bytes(answer) / self._PARTS
+    def request(self, body: Bytes) -> tuple[PutHead, dict[str, Bytes]]:
+        encoded, rest = _parted(body)
+        head = self._head(encoded)
+        return head, dict(zip(head.lengths, _cut(rest, head.lengths.values()), strict=True))
 
 
-class _Get:
-    """The request is a `Read`, and the answer the bare bytes."""
+class _Read:
+    """It answers as many of the first reads as make a call's worth of bytes, with None for each that it cannot."""
 
-    name = "get"
-    request = msgspec.msgpack.Decoder(Read).decode
+    name = "read"
+    request = msgpack.Decoder(list[Read]).decode
+    _heads = msgpack.Decoder(list[tuple[Held, int, int] | None]).decode
 
-    async def call(self, peers: Peers, node: Node, request: Read) -> bytes:
-        return await peers.call(node, "blobs", self.name, msgspec.msgpack.encode(request))
+    async def call(self, peers: Peers, node: Node, reads: list[Read]) -> list[Given | None]:
+        encoded, rest = _parted(await peers.call(node, "blobs", self.name, msgpack.encode(reads)))
+        heads = self._heads(encoded)
+        parts = _cut(rest, (head[2] for head in heads if head))
+        return [Given(head[0], head[1], next(parts)) if head else None for head in heads]
+
+    def answer(self, given: list[Given | None]) -> list[Bytes]:
+        heads = [it and (it.held, it.size_bytes, len(it.data)) for it in given]
+        return _joined(heads, (it.data for it in given if it))
 
 
-class Inspection(msgspec.Struct):
-    layout: str
-    conditions: list[Condition]
-    whole: bool = False
-    """Whether the node was whole before it verified them."""
+def _joined(head: object, parts: Iterable[Bytes]) -> list[Bytes]:
+    """MessagePack would copy the parts, at both ends."""
+    encoded = msgpack.encode(head)
+    return [len(encoded).to_bytes(_LENGTH_BYTES) + encoded, *parts]
+
+
+def _parted(body: Bytes) -> tuple[memoryview, memoryview]:
+    view, end = memoryview(body), _LENGTH_BYTES + int.from_bytes(body[:_LENGTH_BYTES])
+    return view[_LENGTH_BYTES:end], view[end:]
+
+
+def _cut(rest: memoryview, lengths: Iterable[int]) -> Iterator[Bytes]:
+    for start, stop in pairwise(accumulate(lengths, initial=0)):
+        yield rest[start:stop] if stop - start >= _COPIED_BYTES else bytes(rest[start:stop])
+
+
+class Found(msgspec.Struct, array_like=True, gc=False):
+    """What one node has of one object."""
+
+    sound: list[Held]
+    damaged: list[Held]
+    is_missed: bool
+    """Whether it has lost some of it, or may have."""
+    is_deleted: bool
+
+
+class Reports(msgspec.Struct):
+    whole_at: int | None
+    found: list[Found]
+
+    def report(self, position: int) -> Report:
+        found = self.found[position]
+        return Report(found.sound, self.whole_at, found.is_missed or bool(found.damaged))
 
 
 class Listed(msgspec.Struct, Generic[N]):
     found: list[N]
-    whole_layout: str | None
-    """The layout under which the node was whole before it looked, if it was."""
+    is_whole: bool
+    """Whether the node was whole before it looked."""
+    since: int
+    """That of the newest layout that it knew of afterwards."""
 
 
 class Cursor(NamedTuple):
@@ -132,19 +196,20 @@ class NodeStatus(Progress, kw_only=True):
 
 
 PUT = _Put()
-GET = _Get()
-GET_MANY = Method[list[Read], list[bytes | None]]("blobs", "get_many")
-"""It answers as many of the first reads as make a call's worth of bytes, with None for each that failed."""
+READ = _Read()
+FETCH = Method[list[str], list[bytes | None]]("blobs", "fetch")
+"""All that is stored under each of the first few keys, unchecked, or None."""
 STATUS = Method[None, NodeStatus]("blobs", "status")
 EPOCHS = Method[None, Listed[int]]("blobs", "epochs")
 NAMES = Method[int, Listed[str]]("blobs", "names")
-DELETE = Method[list[str], None]("blobs", "delete")
+DELETE = Method[list[str], int]("blobs", "delete")
+"""It answers as `Listed.since`."""
 MARKS = Method[None, Listed[str]]("blobs", "marks")
 PUT_MARK = Method[str, None]("blobs", "put_mark")
 DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
-INSPECT = Method[list[str], Inspection]("blobs", "inspect")
-GLANCE = Method[list[str], Inspection]("blobs", "glance")
-"""`INSPECT` that reads no copy, and so calls any that is there good."""
+REPORT = Method[list[str], Reports]("blobs", "report")
+SKIM = Method[list[str], Reports]("blobs", "skim")
+"""`REPORT` that reads and syncs nothing, and so calls whatever is there sound."""
 LOSSES = Method[None, list[str]]("blobs", "losses")
 JUDGE_LOSSES = Method[dict[str, Verdict], None]("blobs", "judge_losses")
 FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

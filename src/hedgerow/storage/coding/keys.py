@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from hedgerow.storage.objects import NAME, NAME_LENGTH
+from hedgerow.storage.objects import NAME, NAME_LENGTH, Bytes
 
 KEY = re.compile(NAME.pattern + "(?:[0-9a-f]{4})?")
 
@@ -16,6 +16,24 @@ class Held(NamedTuple):
 
 
 WHOLE = Held(1, 0)
+
+
+class Read(NamedTuple):
+    """A range of a body. That of a whole copy is the object."""
+
+    key: str
+    start: int
+    stop: int | None
+    """None for all of it."""
+
+
+class Given(NamedTuple):
+    """The answer to a `Read`. A holder that lacks the key gives the same range of another of the object's."""
+
+    held: Held
+    size_bytes: int
+    """Of the object, if this is a fragment."""
+    data: Bytes
 
 
 def key_of(name: str, held: Held) -> str:

@@ -108,6 +108,16 @@ class Listing:
         """`find_any` for each."""
         if len(digests) * _ENTRIES_A_FIND <= self.view.indexed + len(self.view.tail) // _ENTRY.size:
             return [record for digest in digests for record in self.find_any(digest)]
+        return self._sift(digests)
+
+    def search_all(self, digests: Collection[bytes]) -> list[Record]:
+        """`find_all` that reads the whole index before it gives nothing of an object."""
+        found = self.find_all(digests)
+        return (
+            found if len({it.digest[:DIGEST_BYTES] for it in found}) == len(digests) else self._sift(digests)
+        )
+
+    def _sift(self, digests: Collection[bytes]) -> list[Record]:
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
         wanted = np.frombuffer(b"".join(digest[:8] for digest in digests), ">u8").astype(np.uint64)
         starts = entries.view(">u8")[:: _ENTRY.size // 8].astype(np.uint64)

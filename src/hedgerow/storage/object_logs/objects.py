@@ -84,7 +84,7 @@ class LoggedObjects(FolderObjects):
         return matches(name, span, data) if span else is_sound(name, data)
 
     def __init__(self, path: str | Path, on_doubt: Callable[[str], None] = lambda _: None) -> None:
-        """`on_doubt` hears of each copy that a failed append has left in a log, since it may have holes."""
+        """`on_doubt` hears of each key that may be damaged, as are those that a failed append has left in a log."""
         super().__init__(path)
         self._on_doubt = on_doubt
         self.changes = Changes(self.path)
@@ -183,6 +183,9 @@ class LoggedObjects(FolderObjects):
                 if os.path.exists(f"{folder}/{LOG}"):
                     synced.write(folder, max(size - DOUBTED_BYTES, 0) if rank < DOUBTED_LOGS else size)
 
+    def has_file(self, name: str) -> bool:
+        return super().holds(name)
+
     def holds(self, name: str) -> bool:
         return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
 
@@ -199,7 +202,7 @@ class LoggedObjects(FolderObjects):
         keys = set[str]()
         for epoch, group in groupby(sorted(names), epoch_of):
             wanted, prefix = set(group), epoch_prefix(epoch)
-            logged = self._with_log(epoch, partial(Listing.find_all, digests=set(map(hash_of, wanted))))
+            logged = self._with_log(epoch, partial(Listing.search_all, digests=set(map(hash_of, wanted))))
             keys.update(prefix + record.digest.hex() for record in logged or ())
             with suppress(FileNotFoundError, NotADirectoryError):
                 files = os.listdir(self.epoch_folder(epoch))

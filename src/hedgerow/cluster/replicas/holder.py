@@ -1,0 +1,54 @@
+"""A node's answers to puts, reads and questions. Its `blobs` role gives them, and so does each process to itself."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.messages import Found, Reports, Taken
+from hedgerow.storage.coding.keys import held_of
+from hedgerow.storage.objects import Bytes, epoch_of
+
+
+class Holder:
+    def __init__(self, disk: Disk, live: LiveMap) -> None:
+        self._disk = disk
+        self._live = live
+
+    async def take(self, since: int, kept: Mapping[str, Bytes]) -> Taken:
+        """Store what a writer will count, unless it wrote for a layout that has been fenced off.
+
+        The fence is read after the write. So whoever raises it, and then lists the disk, misses no put that counts.
+        """
+        if (fence := self._live.map.layout.since) <= since:
+            puts = [self._disk.objects.start_put(key, data) for key, data in kept.items()]
+            await (puts[0] if len(puts) == 1 else asyncio.gather(*puts))
+            fence = self._disk.fence()
+        return Taken(fence, self._disk.free_share())
+
+    async def report(self, names: Sequence[str], *, verifies: bool) -> Reports:
+        """What is damaged or has gone is noted for repair."""
+        disk, version, was_whole = self._disk, self._live.map.version, self._disk.is_whole()
+        keys, damaged, unseen = await disk.objects.look(names, verifies=verifies)
+
+        def finish() -> Reports:
+            for key in damaged:
+                disk.want(key)
+            missed = disk.missed(keys)
+            if lacking := [name for name in keys if not keys[name]]:
+                # Repair stores a fragment before it clears the note, and may have done both since the look.
+                missed = missed if missed is None else missed | disk.objects.keys_of(lacking).keys()
+            deleted = set[str]().union(*map(disk.deleted, set(map(epoch_of, lacking))))
+            found = [
+                Found(
+                    [held_of(key) for key in keys[name] if key not in damaged],
+                    [held_of(key) for key in keys[name] if key in damaged],
+                    name in (missed or ()) or epoch_of(name) in unseen,
+                    name in deleted and not keys[name],
+                )
+                for name in names
+            ]
+            is_whole = was_whole and missed is not None and disk.is_whole()
+            return Reports(version if is_whole and version == self._live.map.version else None, found)
+
+        return await asyncio.to_thread(finish)

@@ -1,0 +1,134 @@
+"""What a holder's callers ask of its objects: ranges of bodies, and which copies and fragments are sound."""
+
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from typing import NamedTuple
+
+from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment
+from hedgerow.storage.coding.keys import WHOLE, Given, Read, held_of, name_of
+from hedgerow.storage.folder import read_cached
+from hedgerow.storage.object_logs.listing import Listing
+from hedgerow.storage.object_logs.objects import BYTES_A_READ, LoggedObjects
+from hedgerow.storage.object_logs.records import DIGEST_BYTES, Record
+from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of, hash_of
+
+_INLINE_READS = 64
+
+
+class Looked(NamedTuple):
+    keys: dict[str, list[str]]
+    """For every name."""
+    damaged: set[str]
+    unseen: set[int]
+    """The epochs in which a part of the log cannot be read, and may hold anything."""
+
+
+class HeldObjects(LoggedObjects):
+    async def give(self, reads: Sequence[Read]) -> list[Given | None]:
+        """For the first few, as far as `BYTES_A_READ`. The caller checks the bytes."""
+        given: list[Given | None] = []
+        if len(reads) <= _INLINE_READS:
+            with suppress(OSError):
+                return self._give(reads, given, waits=False)
+        return await self._in_thread("read", partial(self._give, reads[len(given) :], given, waits=True))
+
+    async def look(self, names: Collection[str], *, verifies: bool) -> Looked:
+        """If it `verifies`, whatever is not damaged is sound, and durable."""
+        epochs = {epoch: list(group) for epoch, group in groupby(sorted(names), epoch_of)}
+        looked = Looked({name: [] for name in names}, set(), set())
+
+        def work(epoch: int) -> bool:
+            looked.keys.update(found := self.keys_of(epochs[epoch]))
+            if self._with_log(epoch, lambda listing: listing.view.has_blind_spot):
+                looked.unseen.add(epoch)
+            if verifies and found:
+                self._verify(epoch, [key for keys in found.values() for key in keys], looked)
+            return bool(found)
+
+        if not verifies:
+            await self._in_thread("read", lambda: list(map(work, epochs)))
+            return looked
+        for epoch, group in epochs.items():
+            await self.settle(epoch, group)
+            if await self._in_thread("read", partial(work, epoch)):
+                await self.sync(epoch)
+        return looked
+
+    def _verify(self, epoch: int, keys: list[str], looked: Looked) -> None:
+        def intact(listing: Listing) -> set[bytes]:
+            found = listing.find_many(set(map(hash_of, keys)))
+            return {digest for digest, records in found.items() if any(map(listing.log.is_intact, records))}
+
+        logged = self._with_log(epoch, intact) or set()
+        for key in keys:
+            try:
+                if hash_of(key) not in logged:
+                    self._get(key, None)
+            except Absent:
+                looked.keys[name_of(key)].remove(key)
+            except Damaged:
+                looked.damaged.add(key)
+
+    def _give(self, reads: Sequence[Read], given: list[Given | None], *, waits: bool) -> list[Given | None]:
+        """Unless it `waits`, anything but a plain read from the page cache raises `OSError`."""
+        room = BYTES_A_READ
+
+        def work(group: list[Read], listing: Listing | None) -> bool:
+            nonlocal room
+            logged: dict[bytes, list[Record]] = {}
+            for record in listing.find_all({hash_of(name_of(it.key)) for it in group}) if listing else ():
+                logged.setdefault(record.digest[:DIGEST_BYTES], []).append(record)
+            others: dict[str, list[str]] | None = None
+            for key, start, stop in group:
+                if room <= 0:
+                    break
+                records = logged.get(hash_of(name := name_of(key)), [])
+                keys = [name + record.digest[DIGEST_BYTES:].hex() for record in records]
+                if key not in keys:
+                    keys = [*filter(self.has_file, dict.fromkeys([key, name])), *keys]
+                if not keys:
+                    if not waits:
+                        raise BlockingIOError
+                    others = self.keys_of(name_of(it.key) for it in group) if others is None else others
+                    keys = others.get(name, [])
+                if keys:
+                    read = Read(key if key in keys else keys[0], start, stop)
+                    own = [record for record in records if record.digest == hash_of(read.key)]
+                given.append(found := self._body(read, listing, own, waits) if keys else None)
+                room -= len(found.data) if found else 0
+            return True
+
+        for epoch, each in groupby(reads, lambda read: epoch_of(read.key)):
+            if room > 0 and not self._with_log(epoch, partial(work, group := list(each)), waits):
+                work(group, None)
+        return given
+
+    def _body(self, read: Read, listing: Listing | None, records: list[Record], waits: bool) -> Given | None:
+        key, start, stop = read
+
+        def stored(offset: int, length: int | None) -> Bytes:
+            if listing and len(records) == 1:
+                data = listing.log.read_object(records[0], offset, length)
+            else:
+                data = None if waits else read_cached(self.file(key), offset, length)
+            if data is None and not waits:
+                raise BlockingIOError
+            return self._read(key, offset, length) if data is None else data
+
+        try:
+            if (held := held_of(key)) is WHOLE:
+                return Given(held, 0, stored(start, None if stop is None else stop - start))
+            head = stored(0, None if stop is None else HEADER_BYTES)
+            data = (
+                memoryview(head)[HEADER_BYTES:]
+                if stop is None
+                else stored(HEADER_BYTES + start, stop - start)
+            )
+            return Given(held, Fragment.parse(key, head).cut.size_bytes, data)
+        except Damaged:
+            self._on_doubt(key)
+        except Absent:
+            pass
+        return None
