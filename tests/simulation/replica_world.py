@@ -4,6 +4,8 @@ import asyncio
 import os
 import random
 import shutil
+import sqlite3
+from functools import partial
 import tempfile
 import time
 from contextlib import ExitStack, suppress
@@ -13,11 +15,18 @@ from zlib import crc32
 
 from world import SimulatedLoop
 
-from hedgerow.cluster.replicas import blob_handlers, keep, keeper, load, open_objects, writing
-from hedgerow.cluster.replicas.catalog import Catalog
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.live import LiveMap, MemorySource
+from hedgerow.cluster.replicas import blob_handlers, keep, load, open_objects, writing
+from hedgerow.cluster.replicas import names as entries
+from hedgerow.cluster.replicas.repair import keeper
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
+from hedgerow.storage.coding import pieces
+from hedgerow.storage.object_logs.objects import keys_in
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import writes
@@ -25,6 +34,8 @@ from hedgerow.storage.objects import Absent
 
 GIVE_UP_SECONDS = 1.2
 """As long as a link waits for a peer that is silent."""
+SMALL_PIECES = [(pieces, "BYTES_A_PIECE", 64), (entries, "BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
+"""With these settings, objects of a few hundred bytes are coded."""
 
 
 class Machine:
@@ -41,10 +52,19 @@ class Machine:
         self._tasks = set()
 
     def start(self):
-        cluster, peers = self.world.cluster, Peers(self.world, self)
-        self.handlers = blob_handlers(cluster, self.node)
-        self.objects = open_objects(cluster, self.node, peers)
-        self.spawn(keep(cluster, self.node, peers))
+        """Each of its three processes learns of a new map in its own time."""
+        blobs, front, keeping = processes = [Peers(self.world, self) for _ in range(3)]
+        self.handlers = blob_handlers(blobs)
+        self.objects = open_objects(self.world.cluster, self.node, front)
+        self.spawn(keep(keeping))
+        for peers, mean_seconds in zip(processes, (self.world.map_lag, self.world.map_lag, 0.5), strict=True):
+            self.spawn(self._follow(peers.live, mean_seconds))
+
+    async def _follow(self, live, mean_seconds):
+        while True:
+            await asyncio.sleep(self.world.random.uniform(0, 2 * mean_seconds))
+            with suppress(Unavailable):
+                await live.fresh()
 
     def spawn(self, work):
         self._tasks.add(task := asyncio.ensure_future(work))
@@ -58,11 +78,15 @@ class Machine:
         await asyncio.sleep(0.01)
 
     def is_whole(self):
-        return self.disk.whole_layout() is not None
+        return self.disk.is_whole()
 
     def held(self):
         objects = self.disk.objects
         return {name for epoch in objects.list_epochs() for name in objects.list_names(epoch)}
+
+    def held_keys(self):
+        objects = self.disk.objects
+        return {key for epoch in objects.list_epochs() for key in keys_in(objects.list_kept(epoch))}
 
     def save_disk(self):
         shutil.rmtree(old := self.folder.with_suffix(".old"), ignore_errors=True)
@@ -82,12 +106,38 @@ class Machine:
         await asyncio.sleep(max(self.busy_until, self.paused_until) - loop.now)
 
 
+class Journal:
+    """The stored map, as one machine reaches it."""
+
+    def __init__(self, world, machine):
+        self._world, self._machine = world, machine
+
+    async def read(self, known):
+        return await self._call(self._world.stored.read, known)
+
+    async def swap(self, new):
+        return await self._call(self._world.stored.swap, new)
+
+    async def _call(self, method, map):
+        await self._travel()
+        answer = await method(map)
+        await self._travel()
+        return answer
+
+    async def _travel(self):
+        await asyncio.sleep(max(0.002, self._machine.paused_until - self._world.loop.now))
+        if self._machine.cut_until > self._world.loop.now:
+            await asyncio.sleep(GIVE_UP_SECONDS)
+            raise Unavailable("the journal does not answer")
+
+
 class Peers:
     """A process's view of the network. A call that it gives up on may still run, much later."""
 
     def __init__(self, world, machine):
         self._world, self._machine = world, machine
         self._suspect_until = {}
+        self.live = LiveMap(world.cluster, machine.node, world.map, Journal(world, machine))
 
     async def call(self, node, role, method, body):
         return await self.start(node, role, method, body)
@@ -95,11 +145,11 @@ class Peers:
     def start(self, node, role, method, body):
         reply = self._world.loop.create_future()
         body = b"".join(body) if isinstance(body, list) else bytes(body)
-        self._world.spawn(self._carry(self._world.machines[node.name], method, body, reply))
+        self._world.spawn(self._carry(self._world.machines[node.id], method, body, reply))
         return reply
 
     def is_suspect(self, node, role):
-        return self._suspect_until.get(node.name, 0) > self._world.loop.now
+        return self._suspect_until.get(node.id, 0) > self._world.loop.now
 
     def is_behind(self, node, role):
         return False
@@ -154,17 +204,55 @@ class Peers:
 class World:
     """A machine's zone is the first letter of its name."""
 
-    def __init__(self, seed, names, folder):
+    def __init__(self, seed, names, folder, is_coded):
         self.random = random.Random(seed)
         self.loop = SimulatedLoop()
-        nodes = [Node(name, name, name[0], str(folder / name), {}, 1) for name in names.split()]
-        self.cluster = Cluster(nodes, "", False)
-        self.placement = Placement(self.cluster)
-        self.machines = {node.name: Machine(self, node) for node in nodes}
+        self.folder, self.machines = folder, {}
+        for name in names.split():
+            self.make_machine(name)
+        first = first_map(self.cluster)
+        self.stored = MemorySource(changes.coded_from_the_start(first) if is_coded else first)
+        self.placement = Placement(self.map)
+        """Under the first map."""
+        self.map_lag = 1.0
+        """About how many seconds a process that is not a keeper takes to learn of a new map by itself."""
         self.loss = 0.0
         """The share of messages that are lost. Three times as many are slow."""
         self.bugs = []
         self._tasks = set()
+
+    @property
+    def map(self):
+        return self.stored.map
+
+    def make_machine(self, name):
+        node = Node(name, name, name[0], str(self.folder / name), ports_from(7000), 1)
+        self.machines[name] = Machine(self, node)
+        self.cluster = Cluster([it.node for it in self.machines.values()], "", False, zones_are_declared=True)
+        return self.machines[name]
+
+    def change(self, step, *arguments, **named):
+        """The voters and the index follow at once."""
+        new = step(self.map, *arguments, **named)
+        self.stored.map = changes.with_index(changes.with_voters(new, new.wanted_voters()), [])
+
+    async def add(self, names):
+        new = [self.make_machine(name) for name in names.split()]
+        self.change(changes.invited, [machine_of(it.node) for it in new])
+        for machine in new:
+            machine.start()
+        await self.until(lambda: all(machine.is_whole() for machine in new))
+        self.change(changes.admitted)
+
+    def retire(self, names):
+        self.change(changes.reshaped, retire=names.split(), may_lower_f=True)
+
+    def replace(self, old, new):
+        self.change(changes.replaced, old, machine_of(self.make_machine(new).node))
+        self.machines[new].start()
+
+    def has_moved(self):
+        return len(self.map.layouts) == 1
 
     def spawn(self, work):
         self._tasks.add(task := asyncio.ensure_future(work))
@@ -173,6 +261,8 @@ class World:
     async def until(self, check, seconds=120):
         end = self.loop.now + seconds
         while not check():
+            if self.bugs:
+                raise self.bugs[0]
             assert self.loop.now < end, "it never came to pass"
             await asyncio.sleep(0.5)
 
@@ -193,11 +283,21 @@ def stamp_of_contents(catalog, epoch):
     return repr(sorted((path.name, crc32(path.read_bytes())) for path in files)).encode()
 
 
-def simulate(seed, names, story, settings=()):
+def note_surprise(world, _, *arguments):
+    """A keeper starts again after any error, which would hide a bug."""
+    errors = [it for it in arguments if isinstance(it, Exception)]
+    world.bugs += [
+        it for it in errors if not isinstance(it, Unavailable | OSError | CopiesLost | sqlite3.Error)
+    ]
+
+
+def simulate(seed, names, story, settings=(), is_coded=False):
     """Run `await story(world)`."""
     with ExitStack() as stack:
         memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
-        world = World(seed, names, Path(stack.enter_context(tempfile.TemporaryDirectory(dir=memory))))
+        world = World(
+            seed, names, Path(stack.enter_context(tempfile.TemporaryDirectory(dir=memory))), is_coded
+        )
         for target, name, value in [
             *((module, "monotonic", world.loop.time) for module in (time, keeper, load, writing)),
             *((random, name, getattr(world.random, name)) for name in ("random", "gauss", "sample")),
@@ -210,6 +310,8 @@ def simulate(seed, names, story, settings=()):
             *settings,
         ]:
             stack.enter_context(patch.object(target, name, value))
+
+        stack.enter_context(patch.object(keeper.logger, "warning", partial(note_surprise, world)))
 
         async def run():
             try:

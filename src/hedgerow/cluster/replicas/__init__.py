@@ -6,8 +6,8 @@ publishes it as a `feed`, and repairs it by `following` the feeds of the others 
 """
 
 from hedgerow.cluster.replicas.handlers import blob_handlers
-from hedgerow.cluster.replicas.keeper import keep
 from hedgerow.cluster.replicas.messages import NodeStatus
+from hedgerow.cluster.replicas.repair.keeper import keep
 from hedgerow.cluster.replicas.store import open_objects
 from hedgerow.cluster.replicas.survey import storage_status, whole_nodes
 

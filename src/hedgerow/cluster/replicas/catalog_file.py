@@ -38,7 +38,7 @@ CREATE TABLE sizes (epoch, name, bytes, PRIMARY KEY (epoch, name)) WITHOUT ROWID
 class Summary(msgspec.Struct):
     id: str
     version: int = 0
-    """Of the map that the keeper follows. It has listed every put for an older layout, and drops nothing for an older map."""
+    """Of the map that the keeper follows. It has listed all older puts, and does no more older drops."""
     era: Era = (0, 0)
     uncounted_before: int = 0
     """The epochs before this have their counts of the misplaced from an older layout."""

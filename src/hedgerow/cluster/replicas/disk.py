@@ -2,9 +2,9 @@
 
     objects/               the copies; the keeper locks this folder while the node is whole
     objects/deleted/<epoch> names that repair must not bring back; they go back in time with the copies
-    newcomer               its supervisor's note that some nodes may not look for copies here
-    repair/whole           the layout under which it became whole
-    repair/wanted/<name>   a copy to fetch again
+    repair/fence           its length is the `since` of the oldest layout for which a put counts
+    repair/drops/          what movers have told the keeper to drop
+    repair/wanted/<key>    a copy or fragment to make again
     repair/lost/<name>     an object of which no node has a copy
     repair/histories       those of the marks that were here when these names were deleted
     repair/catalog.sqlite  the names that the keeper has seen here, and how far it has followed the others
@@ -18,30 +18,41 @@ the keeper, and cannot come back with an old disk.
 
 import asyncio
 import fcntl
+import math
 import os
 import shutil
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from itertools import groupby
+from itertools import chain, groupby
 from pathlib import Path
+from typing import Literal
 
 import msgspec
-import numpy as np
 
-from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.losses import Losses
-from hedgerow.cluster.replicas.messages import Condition, Progress
-from hedgerow.cluster.replicas.names import RECORD, distinct, unpack, without
+from hedgerow.cluster.replicas.messages import Progress
+from hedgerow.cluster.replicas.names import (
+    NAME,
+    Entries,
+    are_among,
+    by_epoch,
+    distinct,
+    entries_of,
+    pack,
+    unpack,
+    without,
+)
 from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
 from hedgerow.storage import byte_locks, own_files
-from hedgerow.storage.object_logs import LoggedObjects
-from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, epoch_of, epoch_prefix
+from hedgerow.storage.coding.keys import KEY, name_of
+from hedgerow.storage.object_logs import HeldObjects
+from hedgerow.storage.objects import EPOCH, Absent, Damaged, epoch_of, epoch_prefix
 from hedgerow.storage.syncing import sync_folder
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
@@ -54,7 +65,7 @@ MOST_VANISHED = 1000
 
 class Disk:
     def __init__(self, node: Node) -> None:
-        self.objects = LoggedObjects(Path(node.data, "objects"), self.want)
+        self.objects = HeldObjects(Path(node.data, "objects"), self.want)
         self.notes = Path(node.data, "repair")
         self.catalog = self.notes / "catalog.sqlite"
         self.losses = Losses(self.notes / "lost")
@@ -62,18 +73,23 @@ class Disk:
         self._storing = self.notes / "storing"
         self._deleted = self.objects.path / "deleted"
         self._free_share, self._weigh_at = 1.0, 0.0
-        self._newcomer, self._is_known = Path(node.data, "newcomer"), False
+        self._fence = str(self.notes / "fence")
+        self.used_at = -math.inf
+        """When this process last served a user."""
 
-    def take(self, name: str, data: Bytes) -> asyncio.Future[None]:
-        """Start to store a copy that a writer will count."""
-        self._is_known = self._is_known or not self._newcomer.exists()
-        if self._is_known:
-            return self.objects.start_put(name, data)
-        declined = asyncio.get_running_loop().create_future()
-        declined.set_exception(
-            Declined("a new machine takes no writes until the other nodes have its cluster file")
-        )
-        return declined
+    def fence(self) -> int:
+        """A put for a layout older than this must not count."""
+        try:
+            return os.stat(self._fence).st_size
+        except FileNotFoundError:
+            return 0
+
+    def set_fence(self, since: int) -> None:
+        if self.fence() != since:
+            with open(self._fence, "ab") as file:
+                file.truncate(since)
+                os.fsync(file.fileno())
+            sync_folder(self.notes)
 
     def free_share(self) -> float:
         """About how much of the disk objects can still take."""
@@ -87,60 +103,40 @@ class Disk:
         """As far as this process has tried. The keeper's scrub tries every copy."""
         return self.objects.longest_read_seconds() > PATIENCE_SECONDS
 
-    def explain_miss(self, name: str, layout: str) -> Unavailable:
-        """`Absent` if this node can vouch that it never acknowledged the object, or deleted it since."""
-        # In this order: repair stores a copy before it clears the note, or declares the node whole.
-        if self.whole_layout() == layout:
-            if was_lost := self._was_lost(name):
-                self.want(name)
-            if was_lost is False and not (self._wanted / name).exists() and not self.objects.holds(name):
-                return Absent(f"there is no object {name}")
-        return Unavailable(f"there is no copy of {name} here yet")
+    def missed(self, found: Mapping[str, Sequence[str]]) -> set[str] | None:
+        """Given the keys that were found for each name, the names of which something is lost here, if that is known.
 
-    def whole_layout(self) -> str | None:
-        """The layout under which this node is whole, if it is."""
+        The keeper may yet have to notice.
+        """
+        if (lost := self._lost(found)) is None:
+            return None
+        for key in lost:
+            self.want(key)
+        return found.keys() & set(map(name_of, self.wanted()))
+
+    def is_whole(self) -> bool:
         with suppress(OSError), self._opened() as folder:
             try:
                 fcntl.flock(folder, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
-                return (self.notes / "whole").read_text(errors="replace")
-        return None
+                return True
+        return False
 
     @contextmanager
-    def declared_whole(self, layout: str) -> Iterator[None]:
-        (self.notes / "whole").write_text(layout)
+    def declared_whole(self) -> Iterator[None]:
         with self._opened() as folder:
             fcntl.flock(folder, fcntl.LOCK_EX)
             yield
 
-    async def inspect(self, names: Sequence[str]) -> list[Condition]:
-        """Verify copies. The good ones are durable on return, and the damaged ones are noted for repair."""
-        conditions: dict[str, Condition] = {}
-        for epoch, group in groupby(sorted(names), epoch_of):
-            await self.objects.settle(epoch, listed := list(group))
-            found = {name: await self.verify(name) for name in listed}
-            if "good" in found.values():
-                await self.objects.sync(epoch)
-            if "missing" in found.values():
-                deleted = await asyncio.to_thread(self.deleted, epoch)
-                found |= {name: "deleted" for name in found if found[name] == "missing" and name in deleted}
-            conditions |= found
-        return [conditions[name] for name in names]
-
-    def glance(self, names: Sequence[str]) -> list[Condition]:
-        here = self.objects.holding(names)
-        deleted = set[str]().union(*map(self.deleted, set(map(epoch_of, set(names) - here))))
-        return ["good" if name in here else "deleted" if name in deleted else "missing" for name in names]
-
-    async def verify(self, name: str) -> Condition:
+    async def verify(self, key: str) -> Literal["good", "damaged", "missing"]:
         try:
-            await self.objects.get(name)
+            await self.objects.get(key)
         except Absent:
-            if self._was_lost(name):
-                self.want(name)
+            if key in (self._lost({name_of(key): []}) or ()):
+                self.want(key)
             return "missing"
         except Damaged:
-            self.want(name)
+            self.want(key)
             return "damaged"
         return "good"
 
@@ -164,21 +160,20 @@ class Disk:
         room = MOST_VANISHED
         with suppress(Unavailable, OSError), reading(self.catalog) as catalog:
             for epoch in catalog.numbers():
-                listed = distinct(np.frombuffer(self.objects.list_binary(epoch), RECORD))
-                if len(gone := without(catalog.names(epoch), listed)):
-                    for name in sorted(set(unpack(gone)) - self.deleted(epoch))[:room]:
-                        self.want(name)
-                        room -= 1
+                gone = without(catalog.entries(epoch), entries_of(self.objects.list_kept(epoch)))
+                for key in sorted(self._undeleted(epoch, gone))[:room]:
+                    self.want(key)
+                    room -= 1
                 if not room:
                     break
             self.sync_wanted()
 
-    def want(self, name: str) -> None:
+    def want(self, key: str) -> None:
         self._wanted.mkdir(parents=True, exist_ok=True)
-        (self._wanted / name).touch()
+        (self._wanted / key).touch()
 
-    def stop_wanting(self, name: str) -> None:
-        (self._wanted / name).unlink(missing_ok=True)
+    def stop_wanting(self, key: str) -> None:
+        (self._wanted / key).unlink(missing_ok=True)
 
     def sync_wanted(self) -> None:
         if self.wanted():
@@ -186,16 +181,23 @@ class Disk:
             sync_folder(self.notes)
 
     def wanted(self) -> list[str]:
-        return [path.name for path in own_files.files(self._wanted, NAME)]
+        return [path.name for path in own_files.files(self._wanted, KEY)]
 
-    async def put_fetched(self, objects: Mapping[str, bytes]) -> None:
-        """Store copies that this node lacked, but not those that were deleted while they were on their way."""
+    async def put_fetched(
+        self, objects: Mapping[str, bytes], *, replaces: bool = False, undeletes: Collection[str] = ()
+    ) -> None:
+        """Store these by key, but not those that were deleted while they were on their way."""
         epochs = set(map(epoch_of, objects))
         with self._storing.open("a+b") as locks:
             for epoch in epochs:
                 byte_locks.try_lock(locks.fileno(), byte_locks.Range(epoch), shared=True)
             deleted = await asyncio.to_thread(lambda: set[str]().union(*map(self.deleted, epochs)))
-            await self.objects.put_new({name: objects[name] for name in objects.keys() - deleted})
+            deleted.difference_update(undeletes)
+            kept = {key: data for key, data in objects.items() if name_of(key) not in deleted}
+            if replaces:
+                await asyncio.gather(*map(self.objects.put, kept, kept.values()))
+            else:
+                await self.objects.put_new(kept)
 
     async def delete(self, names: Sequence[str]) -> None:
         """Note the names first, so that the keeper never takes their going for a loss, nor brings them back."""
@@ -244,14 +246,21 @@ class Disk:
             draft.write_bytes(msgspec.json.encode(progress))
             draft.replace(self.notes / "progress")
 
-    def _was_lost(self, name: str) -> bool | None:
-        """Whether a copy that cannot be found was here, if that is known. The keeper may yet have to notice."""
+    def _lost(self, found: Mapping[str, Sequence[str]]) -> list[str] | None:
+        """The keys of these names that the catalog has, and that were neither found nor deleted."""
+        here, gone = distinct(pack(chain(*found.values()))), []
         try:
             with reading(self.catalog) as catalog:
-                seen = catalog.names(epoch_of(name)).tobytes()
+                for epoch, names in by_epoch(pack(found)):
+                    seen = catalog.entries(epoch)
+                    gone += self._undeleted(epoch, without(seen[are_among(seen, names, NAME)], here))
         except Unavailable:
             return None
-        return bytes.fromhex(name) in seen and name not in self.deleted(epoch_of(name))
+        return gone
+
+    def _undeleted(self, epoch: int, entries: Entries) -> list[str]:
+        deleted = self.deleted(epoch) if len(entries) else set()
+        return [key for key in unpack(entries) if name_of(key) not in deleted]
 
     async def _outlast_storing(self, epochs: set[int]) -> None:
         deadline = time.monotonic() + STORING_SECONDS

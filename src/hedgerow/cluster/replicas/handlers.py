@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import Awaitable
 from functools import partial
 
@@ -12,10 +13,11 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.fetching import is_full
 from hedgerow.cluster.replicas.holder import Holder
 from hedgerow.cluster.replicas.messages import PUT, READ, Listed, N, NodeStatus
 from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.fetching import is_full
+from hedgerow.cluster.replicas.repair.handlers import repair_handlers
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.coding.keys import KEY
@@ -32,6 +34,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
     holder = Holder(disk, live)
 
     async def put(body: bytes) -> Body:
+        disk.used_at = time.monotonic()
         head, kept = PUT.request(body)
         for key, data in kept.items():
             if not (KEY.fullmatch(key) and await offload(len(data), is_sound, key, data)):
@@ -40,6 +43,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
             return msgpack.encode(await holder.take(head.since, kept))
 
     async def read(body: bytes) -> Body:
+        disk.used_at = time.monotonic()
         return READ.answer(await disk.objects.give(READ.request(body)))
 
     def newest_layout() -> int:
@@ -64,11 +68,10 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         usage, progress = shutil.disk_usage(disk.objects.path), disk.progress()
         return NodeStatus(
             **structs.asdict(structs.replace(progress, hung=progress.hung or disk.is_hung())),
-            whole=disk.whole_layout() == layout,
+            whole=disk.is_whole(),
             disk_total_bytes=usage.total,
             disk_free_bytes=usage.free,
             full=is_full(disk),
-            layout=layout,
         )
 
     return {
@@ -86,5 +89,5 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         **messages.SKIM.served_by(partial(holder.report, verifies=False)),
         **messages.LOSSES.served_by(lambda _: asyncio.to_thread(disk.losses.names)),
         **messages.JUDGE_LOSSES.served_by(lambda verdicts: asyncio.to_thread(judge_losses, verdicts)),
-        **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
+        **repair_handlers(disk, peers),
     }

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate, chain, pairwise
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import msgpack
@@ -146,27 +146,17 @@ class Cursor(NamedTuple):
     position: int = 0
 
 
-class FeedRequest(msgspec.Struct):
-    node: str
-    layout: str
-    cursor: Cursor
-    slots: bytes
-    """A byte for each slot, nonzero if the caller wants its names."""
-    spare_slots: bytes
-    """The same, for names that have not settled."""
+Era: TypeAlias = tuple[int, int]
+"""The `since` of a map's first layout, and of its last."""
 
 
-class FeedPage(msgspec.Struct):
-    cursor: Cursor
-    """Where to go on from."""
-    names: bytes
-    more: bool
-    settled: int
-    """Every node but the caller has what it owns of the feed up to this position."""
-    scans: int
-    """How many scans of the folder had ended before this page was read."""
-    whole: bool
-    layout: str
+class Walked(NamedTuple):
+    """A mover has placed the objects of its slots whose names sort before `end`."""
+
+    version: int = 0
+    team: tuple[str, ...] = ()
+    """The machines among which it took the slots to be shared."""
+    end: bytes = b""
 
 
 class Progress(msgspec.Struct):
@@ -174,7 +164,7 @@ class Progress(msgspec.Struct):
     missing: int = 0
     """Copies that the node knows it lacks, or holds damaged."""
     misplaced: int = 0
-    """Copies that it keeps until their owner has them. A retiring machine may go when it has no objects."""
+    """What it keeps only until the object is as the map wants it."""
     waiting_for: list[str] = []
     """The nodes that it has yet to catch up with, while it is not whole."""
     stored_bytes: int = 0
@@ -184,6 +174,14 @@ class Progress(msgspec.Struct):
     """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
     hung: bool = False
     """Whether its disk has kept a read waiting for so long that others give up on it."""
+    version: int = 0
+    """Of the map that its keeper follows. The rest are given only during a move."""
+    to_move: int = 0
+    """Those of its objects that the move has yet to pass."""
+    stuck: int = 0
+    """Objects that hold up the move, since its mover could not read them."""
+    walked: Walked = Walked()
+    scans: int = 0
 
 
 class NodeStatus(Progress, kw_only=True):
@@ -192,7 +190,6 @@ class NodeStatus(Progress, kw_only=True):
     disk_total_bytes: int
     disk_free_bytes: int
     full: bool
-    layout: str
 
 
 PUT = _Put()
@@ -212,4 +209,3 @@ SKIM = Method[list[str], Reports]("blobs", "skim")
 """`REPORT` that reads and syncs nothing, and so calls whatever is there sound."""
 LOSSES = Method[None, list[str]]("blobs", "losses")
 JUDGE_LOSSES = Method[dict[str, Verdict], None]("blobs", "judge_losses")
-FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

@@ -6,9 +6,10 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from hedgerow.storage.coding import keys
-from hedgerow.storage.coding.fragments import Fragment
-from hedgerow.storage.coding.pieces import BYTES_A_PIECE, Cut
+from hedgerow.storage.coding.fragments import HEADER_BYTES
+from hedgerow.storage.coding.keys import WHOLE
+from hedgerow.storage.coding.pieces import BYTES_A_PIECE
+from hedgerow.storage.objects import NAME_LENGTH
 
 Entries: TypeAlias = NDArray[np.bytes_]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -24,28 +25,31 @@ _FIELDS = np.dtype(
 )
 _UNIT_BYTES = 4096
 _LEAST_COST_BYTES = 8 << 10
-_LONGEST_SHORT_HEAD_BYTES = Fragment("", Cut(2 * BYTES_A_PIECE, 2), 0).head_bytes
+_WHOLE = bytes(WHOLE).hex()
 
 
 def entries_in(data: bytes) -> Entries:
     return np.frombuffer(data, ENTRY)
 
 
-def with_lengths(binary_keys: bytes, lengths: NDArray[np.integer]) -> Entries:
-    entries: Entries = np.frombuffer(binary_keys, KEY).astype(ENTRY)
-    bodies = lengths.astype(np.intp) - _LONGEST_SHORT_HEAD_BYTES * (ks_of(entries) > 1)
-    entries.view(_FIELDS)["units"] = np.clip(-(-bodies // _UNIT_BYTES), 1, 0xFFFF)
-    return entries
+def entries_of(kept: NDArray[np.void]) -> Entries:
+    """From a listing of the disk. They are sorted, with each key once."""
+    entries: Entries = kept["name"].astype(ENTRY)
+    fields, bodies = entries.view(_FIELDS), kept["length"].astype(np.intp) - HEADER_BYTES * (kept["k"] > 1)
+    fields["k"], fields["number"] = kept["k"], kept["number"]
+    fields["units"] = np.clip(-(-bodies // _UNIT_BYTES), 1, 0xFFFF)
+    return one_for_each(entries)
 
 
-def pack(some_keys: Iterable[str]) -> Entries:
+def pack(keys: Iterable[str]) -> Entries:
     """With no lengths."""
-    return np.frombuffer(keys.pack(some_keys), KEY).astype(ENTRY)
+    digits = "".join(key if len(key) > NAME_LENGTH else key + _WHOLE for key in keys)
+    return np.frombuffer(bytes.fromhex(digits), KEY).astype(ENTRY)
 
 
 def unpack(entries: Entries) -> list[str]:
     """Their keys."""
-    return keys.unpack(entries.astype(KEY).tobytes())
+    return (entries.astype(KEY).tobytes().hex(" ", KEY.itemsize) + " ").replace(_WHOLE + " ", " ").split()
 
 
 def joined(parts: Iterable[Entries]) -> Entries:

@@ -1,4 +1,4 @@
-"""The keeper's list of the copies and fragments on its disk. It outlasts the keeper, so a start costs the same at any age.
+"""The keeper's list of what is on its disk. It outlasts the keeper, so a start costs the same at any age.
 
 A scan looks at the epochs that writers have noted as changed, and patrols some of the others for losses. It lists only
 those whose folders or logs have changed. Calls block, and must come from one thread at a time.
@@ -24,14 +24,13 @@ from hedgerow.cluster.replicas.names import (
     Entries,
     Mask,
     by_epoch,
+    entries_of,
     epoch_at,
     epochs_of,
     joined,
     names_of,
-    one_for_each,
     pack,
     unpack,
-    with_lengths,
     without,
 )
 from hedgerow.cluster.replicas.repair.drops import Drops
@@ -94,7 +93,7 @@ class Catalog:
         """Also turn to this map, and save how far the other nodes' feeds have been followed under it."""
         if self._disk.objects.path.stat().st_ino != self._inode:
             raise CopiesLost(f"{self._disk.objects.path} was replaced")
-        self._disk.fence(map.layout.since)
+        self._disk.set_fence(map.layout.since)
         self._layout = map.layout
         if map.layout.since != self.summary.era[1]:
             self.summary.uncounted_before = NO_EPOCH
@@ -233,7 +232,7 @@ class Catalog:
 
     def _list(self, epoch: int) -> None:
         self._disk.objects.secure(epoch, self._disk.want_torn)
-        listed = one_for_each(with_lengths(*self._disk.objects.list_lengths(epoch)))
+        listed = entries_of(self._disk.objects.list_kept(epoch))
         known = self.entries(epoch)
         new = without(listed, known)
         if len(known) + len(new) > len(listed):

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from itertools import groupby
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
@@ -14,7 +15,9 @@ from hedgerow.cluster.replicas.repair.making import Maker, sound
 from hedgerow.cluster.replicas.repair.messages import Gift, Versioned
 from hedgerow.cluster.replicas.repair.placing import digest
 from hedgerow.errors import Unavailable
+from hedgerow.storage.coding.keys import name_of
 from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.objects import epoch_of
 
 BUSY_SECONDS = 0.5
 """A node counts as busy for this long after a user's put or read."""
@@ -34,8 +37,12 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
     async def read_back(request: Versioned) -> list[bytes | None]:
         if disk.progress().version < request.version:
             raise Unavailable("the keeper may yet carry out drops for an older map")
-        await disk.make_durable(request.keys)
-        found = await maker.fetch(peers.live.me.id, request.keys)
+        epochs = {epoch: list(keys) for epoch, keys in groupby(sorted(request.keys), epoch_of)}
+        for epoch, keys in epochs.items():
+            await disk.objects.settle(epoch, map(name_of, keys))
+        found = await maker.fetch(peers.live.me.id, sorted(request.keys))
+        for epoch in sorted(set(map(epoch_of, found))):
+            await disk.objects.sync(epoch)
         return [digest(found[key]) if key in found else None for key in request.keys]
 
     return {

@@ -59,15 +59,26 @@ def can_wait(map: Map, name: str, holdings: Holdings) -> bool:
 
 
 def has_moved(map: Map, name: str, holdings: Holdings) -> bool:
-    """Whether it is covered in the last layout.
-
-    A machine that is away counts if every layout gives it the same fragment, and the object has no other encoding.
-    The move then leaves the object no worse than it was, and need not recode all because others are dead too.
-    """
-    slot, reports = slot_of(name), {id: Report(held) for id, held in holdings.items()}
-    ks = {k for held in holdings.values() for k, _ in held}
-    if len(ks) == 1 and decoding(holdings) and 1 < (k := min(ks)) <= map.layouts[0].k:
-        owners = (set(enumerate(layout.owners(slot, k))) for layout in map.layouts)
-        for position, id in set.intersection(*owners):
-            reports.setdefault(id, Report([Held(k, position)]))
+    """Whether it is covered in the last layout."""
+    reports = {id: Report(held) for id, held in (_presumed(map, name, holdings) | dict(holdings)).items()}
     return coverage(map, epoch_of(name), reports).state == "covered"
+
+
+def _presumed(map: Map, name: str, holdings: Holdings) -> dict[str, Collection[Held]]:
+    """As many fragments as the machines that are away must have, or must make again before they count as whole.
+
+    An object with one encoding was covered by it in some layout, so no more zones lack it than that has spares.
+    Without this, to replace one of several dead machines would recode every object.
+    """
+    slot, zones, ks = slot_of(name), map.zones(), {k for held in holdings.values() for k, _ in held}
+    if len(ks) != 1 or not decoding(holdings) or not 1 < (k := min(ks)) <= map.layouts[0].k:
+        return {}
+    changed = {
+        zones[id]
+        for id in zones
+        if any((id in it.machines) != (id in map.layout.machines) for it in map.layouts)
+    }
+    kept = set.intersection(*(set(enumerate(layout.row(slot))) for layout in map.layouts))
+    away = [(at, id) for at, id in sorted(kept) if id not in holdings and zones[id] not in changed]
+    spares = max(0, *(layout.width - k - layout.f for layout in map.layouts))
+    return {id: [Held(k, at)] for at, id in away[spares:]}
