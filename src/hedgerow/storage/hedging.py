@@ -20,8 +20,11 @@ class Hedging:
     def __init__(self) -> None:
         self._credit = _SLOW_BURST
 
+    def has_credit(self) -> bool:
+        return self._credit >= 1
+
     def delay(self, usual_seconds: float) -> float:
-        return usual_seconds if self._credit >= 1 else usual_seconds + _HUNG_SECONDS
+        return usual_seconds if self.has_credit() else usual_seconds + _HUNG_SECONDS
 
     def note(self, was_slow: bool) -> None:
         self._credit = min(max(self._credit + _SLOW_SHARE - was_slow, 0), _SLOW_BURST)

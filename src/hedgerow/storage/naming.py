@@ -19,7 +19,7 @@ class Choosing(ABC):
         """How many names are worth trying for an object of this size."""
 
     @abstractmethod
-    def choose(self, hash_starts: bytes) -> int:
+    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
         """The position of the best name, given the first two bytes of each one's hash."""
 
 
@@ -34,10 +34,10 @@ def completed(name: str, data: Bytes) -> bytes | None:
 
 def named(objects: Objects | None, epoch: int, parts: Sequence[Bytes]) -> tuple[str, bytes]:
     """A new object's name and bytes: the parts, and perhaps two more bytes at the end, which readers must ignore."""
-    hasher, salt = blake3(), b""
+    hasher, salt, size_bytes = blake3(), b"", sum(map(len, parts))
     for part in parts:
         hasher.update(part)
-    if isinstance(objects, Choosing) and (count := objects.choices(sum(map(len, parts)))) > 1:
+    if isinstance(objects, Choosing) and (count := objects.choices(size_bytes)) > 1:
         starts = [hasher.copy().update(each).digest(2) for each in _SALTS[:count]]
-        salt = _SALTS[objects.choose(b"".join(starts))]
+        salt = _SALTS[objects.choose(b"".join(starts), size_bytes)]
     return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), b"".join([*parts, salt])

@@ -52,6 +52,8 @@ class Span(NamedTuple):
     offset: int
     length: int
     verify: Callable[[Bytes], bool]
+    object_bytes: int = 0
+    """A guess at the object's size, from which a cluster guesses who has the span. With none, it ends the object."""
 
 
 def extent(span: Span | None) -> tuple[int, int | None]:

@@ -5,6 +5,7 @@ journal/chosen-copies.md has the measurements.
 """
 
 import random
+from collections import defaultdict
 from dataclasses import dataclass
 from math import log, prod
 from statistics import median
@@ -53,23 +54,19 @@ class _Machine(Delay):
 class Load:
     """One event loop reports to it, and any thread may choose."""
 
-    def __init__(self, placement: Placement, me: Node, peers: Peers) -> None:
-        self._placement = placement
-        self._me = me
+    def __init__(self, peers: Peers) -> None:
+        self._placement = Placement.following(peers.live)
+        self._me = peers.live.me
         self._peers = peers
-        self._machines = {node.name: _Machine() for node in placement.nodes}
-        self._rivals = [placement.nodes] if placement.has_spares else list(placement.zones.values())
-        """The groups whose machines can take bytes off each other."""
-        has_choice = len(placement.nodes) > placement.copies
-        self._most_choices = min(8 * prod(map(len, self._rivals)), MOST_CHOICES) if has_choice else 1
+        self._machines = defaultdict[str, _Machine](_Machine)
 
     def begin(self, node: Node) -> float:
-        self._machines[node.name].begin(now := monotonic())
+        self._machines[node.id].begin(now := monotonic())
         return now
 
     def end(self, node: Node, began: float, size_bytes: int, free_share: float | None) -> None:
         """A put has ended. If it failed, there is no `free_share`."""
-        machine, now = self._machines[node.name], monotonic()
+        machine, now = self._machines[node.id], monotonic()
         seconds = FAILURE_SECONDS if free_share is None else (now - began) / _weight(size_bytes)
         machine.end(now, seconds)
         if free_share is not None:
@@ -79,26 +76,31 @@ class Load:
         return self._expected(node, monotonic()) * _weight(size_bytes)
 
     def usual_seconds(self, size_bytes: int) -> float:
-        delays = [machine.seconds for machine in self._machines.values() if machine.seconds]
+        delays = [machine.seconds for machine in self._machines.copy().values() if machine.seconds]
         return median(delays or [LEAST_DELAY_SECONDS]) * _weight(size_bytes)
 
     def choices(self, size_bytes: int) -> int:
-        return min(self._most_choices, 16 + size_bytes // BYTES_A_CHOICE)
+        placement = self._placement()
+        if len(placement.layout.machines) <= (owners := _count_owners(placement, size_bytes)):
+            return 1
+        most = min(8 * prod(map(len, _rivals(placement, owners))), MOST_CHOICES)
+        return min(most, 16 + size_bytes // BYTES_A_CHOICE)
 
-    def choose(self, hash_starts: bytes) -> int:
-        costs = {name: cost for rivals in self._rivals for name, cost in self._costs(rivals).items()}
-        by_position = np.array([costs.get(node.name, 0) for node in self._placement.nodes])
-        owners = self._placement.owner_table[np.frombuffer(hash_starts, ">u2") >> 4]
+    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
+        count = _count_owners(placement := self._placement(), size_bytes)
+        costs = {id: cost for rivals in _rivals(placement, count) for id, cost in self._costs(rivals).items()}
+        by_position = np.array([costs[id] for id in placement.layout.machines])
+        owners = placement.layout.table()[np.frombuffer(hash_starts, ">u2") >> 4, :count]
         return int(by_position[owners].sum(axis=1).argmin())
 
     def _expected(self, node: Node, now: float) -> float:
-        is_suspect = self._peers.is_suspect(node, None) and node.name != self._me.name
+        is_suspect = self._peers.is_suspect(node, None) and node.id != self._me.id
         return max(
-            self._machines[node.name].expected(now), FAILURE_SECONDS if is_suspect else LEAST_DELAY_SECONDS
+            self._machines[node.id].expected(now), FAILURE_SECONDS if is_suspect else LEAST_DELAY_SECONDS
         )
 
     def _costs(self, rivals: list[Node]) -> dict[str, float]:
-        now, machines = monotonic(), [self._machines[node.name] for node in rivals]
+        now, machines = monotonic(), [self._machines[node.id] for node in rivals]
         delays = [self._expected(node, now) for node in rivals]
         usual_delay = median(delays)
         usual_share = median([machine.room(now) for machine in machines])
@@ -106,11 +108,21 @@ class Load:
         for node, machine, delay in zip(rivals, machines, delays, strict=True):
             room = machine.room(now) / usual_share
             cost = min(max(-ROOM_WEIGHT * log(room), -ROOM_BOUND), ROOM_BOUND) + random.gauss(0, NOISE)
-            if node.name == self._me.name:
+            if node.id == self._me.id:
                 cost += OWN_COST * (room >= OWN_ROOM_SHARE and delay <= OWN_DELAY_RATIO * usual_delay)
                 delay = max(delay, usual_delay)  # Its own disk always looks quick, with no link in the way.
-            costs[node.name] = cost + log(delay)
+            costs[node.id] = cost + log(delay)
         return costs
+
+
+def _count_owners(placement: Placement, size_bytes: int) -> int:
+    return len(placement.layout.owners(0, placement.usual_k(size_bytes)))
+
+
+def _rivals(placement: Placement, owners: int) -> list[list[Node]]:
+    """The groups whose machines can take bytes off each other."""
+    teams = list(placement.zones.values())
+    return [[node for team in teams for node in team]] if owners < len(teams) else teams
 
 
 def _weight(size_bytes: int) -> float:

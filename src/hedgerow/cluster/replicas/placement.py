@@ -1,83 +1,60 @@
-"""Which machines own an object.
+"""Where one map puts objects, with its machines as nodes to call.
 
-Names fall into a fixed number of slots, and rendezvous hashing gives each slot to one machine of each zone.
-So adding a machine moves only the slots that it takes, and a set of slots is small enough to send.
-Where there are more zones than copies, the same hashing ranks the zones. The machines of the first are the
-slot's owners, and those of the rest its spares, which take a copy when an owner does not.
+A name's slot has a row. The first of the row are the object's *owners*, and the rest its *spares*. Each takes the
+fragment with the number of its position. If it cannot, another machine of its zone may *stand in*.
 """
 
-from collections.abc import Iterable
-from functools import cache
-
-import numpy as np
-from numpy.typing import NDArray
-from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
+from collections.abc import Callable, Container
 
 from hedgerow.cluster.calls.peers import ranked
-from hedgerow.cluster.settings.config import Cluster, Node, copies_in, majority
-
-SLOTS = 4096
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Layout, Map
+from hedgerow.cluster.settings.config import Node
+from hedgerow.storage.coding.pieces import choose_k
 
 
 def slot_of(name: str) -> int:
     return int(name[8:11], 16)
 
 
-def layout_of(nodes: Iterable[Node]) -> str:
-    return xxh3_64_hexdigest(repr(sorted((n.zone, n.name, n.retire) for n in nodes)).encode())
-
-
 class Placement:
-    def __init__(self, cluster: Cluster) -> None:
-        self.nodes = [node for node in cluster.nodes if node.storage]
-        """Every machine that may hold copies, the retiring ones included."""
-        self._takers: dict[str, list[Node]] = {}
-        for node in self.nodes:
-            if not node.retire:
-                self._takers.setdefault(node.zone, []).append(node)
-        self.zones = {zone: [node for node in self.nodes if node.zone == zone] for zone in self._takers}
-        """The machines of each zone that takes copies. A zone whose machines all retire does not."""
-        self.majority = majority(self.zones)
-        self.copies = copies_in(self.zones)
-        self.has_spares = self.copies < len(self.zones)
-        self.layout = layout_of(self.nodes)
-        """Equal on two nodes if their cluster files place objects alike."""
-        self._table = np.column_stack([self._winners(nodes) for nodes in self._takers.values()])
-        if self.has_spares:
-            ranks = np.column_stack([_ranks(f"\t{zone}") for zone in self._takers])
-            self._table = np.take_along_axis(self._table, ranks.argsort(axis=1), axis=1)
-        self.owner_table = self._table[:, : self.copies]
-        """For each slot, the positions of its owners in `nodes`."""
+    def __init__(self, map: Map, live: LiveMap) -> None:
+        self.map, self.layout = map, map.layout
+        self.by_id = {id: live.node(id) for id in map.zones()}
+        self.nodes = list(self.by_id.values())
+        """Every machine that may hold something, the dead and the retiring too."""
+        self.zones: dict[str, list[Node]] = {}
+        """The machines that take puts."""
+        for id in self.layout.machines:
+            self.zones.setdefault(self.by_id[id].zone, []).append(self.by_id[id])
 
-    def owners(self, name: str) -> list[Node]:
-        return [self.nodes[position] for position in self.owner_table[slot_of(name)].tolist()]
+    @classmethod
+    def following(cls, live: LiveMap) -> "Callable[[], Placement]":
+        return live.derived(lambda map: cls(map, live))
 
-    def spares(self, name: str) -> list[Node]:
-        return [self.nodes[position] for position in self._table[slot_of(name), self.copies :].tolist()]
+    def usual_k(self, size_bytes: int) -> int:
+        return usual_k(self.layout, size_bytes)
 
-    def stand_ins(self, name: str, zone: str) -> list[Node]:
-        """The machines that can hold the zone's copy until its owner or spare is back."""
-        return ranked(str(slot_of(name)), self._takers[zone])[1:]
+    def row(self, name: str) -> list[Node]:
+        return [self.by_id[id] for id in self.layout.row(slot_of(name))]
 
-    def slots(self, node: Node) -> NDArray[np.bool_]:
-        """For each slot, whether the node owns it."""
-        return np.asarray((self.owner_table == self.nodes.index(node)).any(axis=1))
+    def owners(self, name: str, k: int) -> list[Node]:
+        return [self.by_id[id] for id in self.layout.owners(slot_of(name), k)]
 
-    def spare_slots(self, node: Node) -> NDArray[np.bool_]:
-        return np.asarray((self._table[:, self.copies :] == self.nodes.index(node)).any(axis=1))
+    def stand_ins(self, name: str, node: Node) -> list[Node]:
+        return ranked(str(slot_of(name)), (it for it in self.zones[node.zone] if it != node))
 
-    def zones_within(self, names: set[str]) -> set[str]:
-        """The zones all of whose machines are named."""
-        return {zone for zone, nodes in self.zones.items() if all(node.name in names for node in nodes)}
+    def meets_every_put(self, ids: Container[str]) -> bool:
+        """Whether one of these took each acknowledged object. Any machine of a zone may have taken its fragment."""
+        return all(
+            len({self.by_id[id].zone for id in layout.machines if id not in ids}) <= layout.f
+            for layout in self.map.layouts
+        )
 
-    def _winners(self, nodes: list[Node]) -> NDArray[np.intp]:
-        """For each slot, the position of the node that `ranked` puts first."""
-        positions = np.array([self.nodes.index(node) for node in nodes])
-        if len(nodes) == 1:
-            return positions.repeat(SLOTS)
-        return np.asarray(positions[np.argmin([_ranks(node.name) for node in nodes], axis=0)])
+    def can_take_a_put(self, ids: Container[str]) -> bool:
+        return sum(any(it.id in ids for it in team) for team in self.zones.values()) > self.layout.f
 
 
-@cache
-def _ranks(name: str) -> NDArray[np.uint64]:
-    return np.array([xxh3_64_intdigest(f"{name}\0{slot}".encode()) for slot in range(SLOTS)], np.uint64)
+def usual_k(layout: Layout, size_bytes: int) -> int:
+    """That of a put for which every machine is well."""
+    return choose_k(size_bytes, layout.k, layout.f, layout.width)

@@ -1,233 +1,206 @@
-"""Finds an intact copy of an object, or proves that there is none."""
+"""Reads objects from where the map suggests. If that fails it asks every machine, and may prove that they are gone."""
 
 import asyncio
-import random
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
+from typing import Any, TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.record import Layout
+from hedgerow.cluster.replicas.asking import Asker
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import (
-    GET,
-    GET_MANY,
-    INSPECT,
-    Condition,
-    Read,
-)
-from hedgerow.cluster.replicas.placement import Placement
-from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS, Stragglers
-from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
+from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
+from hedgerow.cluster.replicas.placement import slot_of, usual_k
+from hedgerow.cluster.replicas.search import Lead, Search
+from hedgerow.cluster.replicas.stragglers import Patience
 from hedgerow.errors import Unavailable
-from hedgerow.storage.gathering import READS_AT_ONCE, Wanted
-from hedgerow.storage.hedging import Hedging, first_answer
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, extent, matches, passes
-from hedgerow.util.tasks import map_limited, offload
+from hedgerow.storage.coding import fragments
+from hedgerow.storage.coding.keys import WHOLE, key_of
+from hedgerow.storage.gathering import Wanted
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, epoch_of, is_intact, matches
+from hedgerow.util.tasks import Cache, abandon, spawn
 
-HEDGE_SECONDS = 0.05
-HEDGE_BYTES_PER_SECOND = 20 << 20
-USUAL_OBJECT_BYTES = 2 << 20
-READS_A_CALL = 1024
-HEDGE_SECONDS_A_READ = 0.001
-CALLS_AT_ONCE = 8
+READS_AT_ONCE = 4096
 CACHED_READS_A_TURN = 32
-AVOIDED_TIMES_THE_WAIT = 10
-LONGEST_AVOIDED_SECONDS = 60
+OBJECTS_KNOWN = 20_000
+_COST_OF_A_LEAD = 10
+
+_Nearness: TypeAlias = Callable[[str], Any]
 
 
 class Reader:
-    def __init__(self, placement: Placement, me: Node, disk: Disk, peers: Peers) -> None:
-        self._placement = placement
-        self._me = me
+    def __init__(self, disk: Disk, peers: Peers) -> None:
         self._disk = disk
         self._peers = peers
-        self._hedging = Hedging()
-        self._stragglers = Stragglers(placement, peers)
-        self._avoids_own_until = 0.0
-        self._reports: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._live = peers.live
+        self._asker = Asker(disk, peers)
+        self._inquiry = Inquiry(peers)
+        self._known = Cache[tuple[int, int, Lead | None]](OBJECTS_KNOWN)
+        """The size and k of objects that were guessed wrongly, and their holders if those had to be asked for."""
+        self._reports: set[tuple[str, str]] = set()
 
     async def get(self, name: str, span: Span | None) -> Bytes:
-        is_owner = self._me in self._placement.owners(name)
-        if is_owner and (data := self._disk.objects.get_cached(name, span)) is not None:
-            return data
-        nodes = self._placement.nodes
-        healthy = [node for node in nodes if not self._peers.is_suspect(node, "blobs")]
-        if len(healthy) < len(nodes):
-            try:
-                return await self._search(name, span, healthy)
-            except Lost:
-                raise
-            except Unavailable:
-                pass
-        return await self._search(name, span, nodes)
+        data = self._at_hand(name, span)
+        return (await self._read([(name, span)]))[0] if data is None else data
 
     async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]:
-        """Ask few machines, each for many. Whatever they do not give is then searched for singly."""
-        nodes = self._nearest_first(self._placement.nodes)
-        rank = {node: rank for rank, node in enumerate(self._peers.healthy_first(nodes, "blobs"))}
-        shares: dict[Node, list[int]] = {}
         found: dict[int, Bytes] = {}
         for position, (name, span) in enumerate(wanted):
-            owners = self._placement.owners(name)
-            # Threads that make many short system calls spend most of their time handing the GIL round.
             # Whole objects are read once, and many to a log, so finding them together saves more.
-            if (
-                span
-                and self._me in owners
-                and (data := self._disk.objects.get_cached(name, span)) is not None
-            ):
+            if span and (data := self._at_hand(name, span)) is not None:
                 found[position] = data
                 if len(found) % CACHED_READS_A_TURN == 0:
                     await asyncio.sleep(0)
-            else:
-                shares.setdefault(min(owners, key=rank.__getitem__), []).append(position)
-
-        async def singly(positions: list[int]) -> list[Bytes]:
-            return await map_limited(lambda at: self.get(*wanted[at]), positions, READS_AT_ONCE)
-
-        async def together(node: Node, positions: list[int]) -> Sequence[Bytes | None]:
-            return await self.read_some_from(node, [wanted[at] for at in positions])
-
-        async def gather(share: tuple[Node, list[int]]) -> None:
-            node, left = share
-            while left:
-                asked = left[:READS_A_CALL]
-                wait = HEDGE_SECONDS + USUAL_OBJECT_BYTES / HEDGE_BYTES_PER_SECOND
-                attempts: list[Callable[[], Awaitable[Sequence[Bytes | None]]]]
-                attempts = [partial(together, node, asked), partial(singly, asked)]
-                answers = await self._hedging.first_answer(attempts, wait + len(asked) * HEDGE_SECONDS_A_READ)
-                found.update((at, data) for at, data in zip(asked, answers, strict=False) if data is not None)
-                left = left[len(answers) :]
-
-        await map_limited(gather, shares.items(), CALLS_AT_ONCE)
-        missed = [at for at in range(len(wanted)) if at not in found]
-        found.update(zip(missed, await singly(missed), strict=True))
+        left = [at for at in range(len(wanted)) if at not in found]
+        for start in range(0, len(left), READS_AT_ONCE):
+            some = left[start : start + READS_AT_ONCE]
+            found.update(zip(some, await self._read([wanted[at] for at in some]), strict=True))
         return [found[at] for at in range(len(wanted))]
 
-    async def read_some_from(self, node: Node, wanted: Sequence[Wanted]) -> list[bytes | None]:
-        """One node's copies of the first few, at least one. None stands for any that it did not give intact."""
-        reads = [Read(name, *extent(span)) for name, span in wanted]
-        if node.name == self._me.name:
-            with self._own_read():
-                answers = await self._disk.objects.read_many(
-                    [(it.name, it.offset, it.length) for it in reads]
-                )
-        else:
-            answers = await GET_MANY.call(self._peers, node, reads)
+    def _at_hand(self, name: str, span: Span | None) -> Bytes | None:
+        """From a whole copy in this machine's page cache."""
+        layout = self._live.map.layouts_of(epoch_of(name))[0]
+        k = known[1] if (known := self._known.get(name)) else usual_k(layout, _likely_size(span))
+        if k == 1 and self._live.me.id in layout.owners(slot_of(name), 1):
+            return self._disk.objects.get_cached(name, span)
+        return None
 
-        def check() -> list[bytes | None]:
-            pairs = zip(wanted, answers, strict=False)
-            return [data if data is not None and matches(*each, data) else None for each, data in pairs]
+    async def _read(self, wanted: Sequence[Wanted]) -> list[Bytes]:
+        nearness = self._asker.nearness()
+        searches = [self._guess(name, span, nearness) for name, span in wanted]
+        inquiring: list[asyncio.Task[dict[Search, Bytes]]] = []
 
-        return await offload(sum(len(data) for data in answers if data), check)
+        def inquire() -> None:
+            """Beside calls that seem hung. An answer or a proof ends the wait for them."""
+            if not inquiring:
+                inquiring.append(spawn(self._inquire([it for it in searches if it.data is None])))
+                inquiring[0].add_done_callback(interrupt)
 
-    async def read_from(self, node: Node, name: str, span: Span | None = None) -> Bytes:
-        """Read one node's copy. `Absent` is that node's word alone."""
-        layout = self._placement.layout
+        def interrupt(task: asyncio.Task[Any]) -> None:
+            if not task.cancelled() and isinstance(task.exception(), Lost | None):
+                with suppress(RuntimeError):  # The wait is over already.
+                    limit.reschedule(0)
+
         try:
-            if node.name == self._me.name:
-                try:
-                    with self._own_read():
-                        return await self._disk.objects.get(name, span)
-                except Absent:
-                    raise self._disk.explain_miss(name, layout) from None
-            data = await GET.call(self._peers, node, Read(name, *extent(span), layout))
-            if not await passes(name, span, data):
-                raise Damaged(f"the copy on {node.name} is damaged")
-            return data
-        except Damaged:
-            if (node.name, name) not in self._reports:
-                self._reports[node.name, name] = asyncio.create_task(self._report(node, name))
-            raise
-
-    @contextmanager
-    def _own_read(self) -> Iterator[None]:
-        """After one was given up on, others are asked first for a while. No link shows that this disk is behind."""
-        clock = asyncio.get_running_loop().time
-        began = clock()
-        try:
-            yield
-        except asyncio.CancelledError:
-            seconds = min(AVOIDED_TIMES_THE_WAIT * (clock() - began), LONGEST_AVOIDED_SECONDS)
-            self._avoids_own_until = max(self._avoids_own_until, clock() + seconds)
-            raise
-
-    def _nearest_first(self, nodes: list[Node]) -> list[Node]:
-        avoids_own = asyncio.get_running_loop().time() < self._avoids_own_until
-
-        def distance(node: Node) -> tuple[bool, bool, float]:
-            is_near = self._me.storage and node.zone == self._me.zone
-            is_ailing = self._peers.is_behind(node, "blobs") or self._peers.is_suspect(node, None)
-            return is_ailing or (avoids_own and node.name == self._me.name), not is_near, random.random()
-
-        return sorted(nodes, key=distance)
-
-    async def _search(self, name: str, span: Span | None, nodes: list[Node]) -> Bytes:
-        reachable = {node.name for node in nodes}
-        owners = self._nearest_first(
-            [node for node in self._placement.owners(name) if node.name in reachable]
-        )
-        failures: dict[str, Unavailable] = {}
-        unlimited: set[asyncio.Timeout] = set()
-
-        def limit_if_likely_absent() -> None:
-            """Most nodes would have a copy, so one that hangs need not be waited for."""
-            if sum(isinstance(failure, Absent) for failure in failures.values()) >= self._placement.majority:
-                while unlimited:
-                    unlimited.pop().reschedule(asyncio.get_running_loop().time() + PATIENCE_SECONDS)
-
-        async def attempt(node: Node) -> Bytes:
-            try:
+            with suppress(TimeoutError):
                 async with asyncio.timeout(None) as limit:
-                    unlimited.add(limit)
-                    limit_if_likely_absent()
-                    return await self.read_from(node, name, span)
-            except TimeoutError:
-                failures[node.name] = Unavailable(f"no answer in {PATIENCE_SECONDS} s")
-            except Unavailable as error:
-                failures[node.name] = error
-            finally:
-                unlimited.discard(limit)
-            limit_if_likely_absent()
-            raise failures[node.name]
+                    await self._asker.run(searches, inquire)
+            found = await inquiring[0] if limit.expired() else {}
+        finally:
+            abandon(inquiring)
+        for search in searches:
+            self._learn(search, None)
+        if failed := [it for it in searches if it.data is None and it not in found]:
+            found |= await self._inquire(failed)
+        return [found[it] if it.data is None else it.data for it in searches]
 
-        hedge_after = HEDGE_SECONDS + (span.length if span else USUAL_OBJECT_BYTES) / HEDGE_BYTES_PER_SECOND
-        with suppress(Unavailable):
-            return await self._hedging.first_answer((partial(attempt, node) for node in owners), hedge_after)
+    def _guess(self, name: str, span: Span | None, nearness: _Nearness) -> Search:
+        layouts = self._live.map.layouts_of(epoch_of(name))
+        size_bytes, k, lead = self._known.get(name) or (_likely_size(span), 0, None)
 
-        # Copies move only towards their owners, so asking those last cannot miss one that is on its way.
-        if others := [node for node in nodes if node not in owners]:
-            for group in others, owners:
+        def leads() -> Iterator[Lead]:
+            if lead:
+                yield lead
+                self._known.discard(name)
+            for layout in reversed(layouts):
+                yield _lead(layout, name, nearness, k or usual_k(layout, size_bytes))
+
+        return Search(name, span, size_bytes, leads(), partial(_lead, layouts[-1], name, nearness))
+
+    def _learn(self, search: Search, lead: Lead | None) -> None:
+        if search.data is None or not search.lead:
+            self._known.discard(search.name)
+        elif lead or search.was_misled:
+            cost = _COST_OF_A_LEAD if lead else 1
+            self._known.put(search.name, (search.size_bytes, search.lead.k, lead), cost)
+        for id in sorted(search.doubted):
+            if (id, search.name) not in self._reports:
+                self._reports.add((id, search.name))
+                spawn(self._report(id, search.name))
+
+    async def _inquire(self, failed: list[Search]) -> dict[Search, Bytes]:
+        """First by what machines have, then by what they have verified, and last by the name alone."""
+        found: dict[Search, Bytes] = {}
+        for method in SKIM, REPORT:
+            names = sorted({search.name for search in failed})
+            findings = await self._inquiry.find(method, names, until_readable=True)
+            for name, finding in findings.items():
+                if finding.state == "absent" or (method is REPORT and not finding.is_readable):
+                    raise self._failure(name, finding)
+            again = [self._follow(it.name, it.span, it.size_bytes, findings[it.name]) for it in failed]
+            await self._asker.run(again)
+            for first, search in zip(failed, again, strict=True):
+                self._learn(search, search.lead)
+                if search.data is not None:
+                    found[first] = search.data
+            if not (failed := [search for search in failed if search not in found]):
+                return found
+        return found | {it: await self._decode(it.name, it.span) for it in failed}
+
+    def _follow(self, name: str, span: Span | None, size_bytes: int, finding: Finding) -> Search:
+        """Those that had yet to answer may have what their positions suggest."""
+        map, nearness = self._live.map, self._asker.nearness()
+        leads: dict[int, Lead] = {}
+        for id in sorted(finding.found, key=nearness):
+            for k, number in finding.found[id].sound:
+                leads.setdefault(k, Lead(k, {})).holders.setdefault(number, []).append(id)
+        for k, lead in leads.items():
+            for layout in map.layouts:
+                for number, ids in _lead(layout, name, nearness, k).holders.items():
+                    lead.holders.setdefault(number, []).extend(id for id in ids if id not in finding.found)
+        return Search(
+            name, span, size_bytes, iter(leads.values()), partial(_lead, map.layout, name, nearness)
+        )
+
+    async def _decode(self, name: str, span: Span | None) -> Bytes:
+        """A fragment may be sound, and yet have been made wrongly."""
+        kept: dict[str, Bytes] = {}
+        finding = (await self._inquiry.find(SKIM, [name]))[name]
+        for id, found in finding.found.items():
+            for key in (key_of(name, held) for held in found.sound):
                 with suppress(Unavailable):
-                    return await first_answer((partial(attempt, node) for node in group), 0)
-        vouching = {node for node, failure in failures.items() if isinstance(failure, Absent)}
-        if len(self._placement.zones_within(vouching)) >= self._placement.majority:
-            raise Absent(f"there is no object {name}")
-        reasons = "; ".join(f"{node.name}: {failures[node.name]}" for node in owners)
-        conditions = await self._conditions(name) if len(nodes) == len(self._placement.nodes) else None
-        if not conditions or "good" in conditions:
-            raise Unavailable(f"no intact copy of object {name} can be reached ({reasons})")
-        if "damaged" in conditions:
-            raise Damaged(f"every copy of object {name} is damaged ({reasons})")
-        raise Lost(f"no node has a copy of object {name} left")
+                    [data] = await Patience().wait(
+                        node := self._live.node(id), FETCH.call(self._peers, node, [key])
+                    )
+                    kept |= {key: data} if data is not None and fragments.is_sound(key, data) else {}
 
-    async def _conditions(self, name: str) -> set[Condition] | None:
-        """What the nodes find when they verify their copies. None unless every one answers, and is whole."""
-        nodes, owners = self._placement.nodes, self._placement.owners(name)
-        if any(self._peers.is_suspect(node, "blobs") for node in nodes):
-            return None
-        found: set[Condition] = set()
-        for group in [node for node in nodes if node not in owners], owners:
-            replies = (await self._stragglers.each(INSPECT, group, [name])).values()
-            if sum(it.whole and it.layout == self._placement.layout for it in replies) < len(group):
-                return None
-            found.update(it.conditions[0] for it in replies)
-        return found
+        def work() -> Bytes:
+            for whole in filter(partial(is_intact, name), fragments.decodings(kept)):
+                if matches(name, span, data := whole[span.offset :][: span.length] if span else whole):
+                    return data
+            raise Unavailable(f"no intact copy of object {name} can be read")
 
-    async def _report(self, node: Node, name: str) -> None:
-        """Have the holder verify its copy, which puts a damaged one on its list to repair."""
+        return await asyncio.to_thread(work)
+
+    def _failure(self, name: str, finding: Finding) -> Unavailable:
+        if finding.state == "absent":
+            return Absent(f"there is no object {name}")
+        if finding.state == "unknown":
+            silent = [self._live.node(id).name for id in self._live.map.zones() if id not in finding.found]
+            reason = f"no answer from {', '.join(silent)}" if silent else "a node has yet to catch up"
+            return Unavailable(f"no intact copy of object {name} can be reached ({reason})")
+        if any(it.sound or it.damaged for it in finding.found.values()):
+            return Damaged(f"every copy of object {name} is damaged, or too few fragments are left")
+        return Lost(f"no node has a copy of object {name} left")
+
+    async def _report(self, id: str, name: str) -> None:
+        """Have the holder verify what it has, which puts a damaged one on its list to repair."""
         try:
             with suppress(Unavailable):
-                await INSPECT.call(self._peers, node, [name])
+                await REPORT.call(self._peers, self._live.node(id), [name])
         finally:
-            del self._reports[node.name, name]
+            self._reports.remove((id, name))
+
+
+def _likely_size(span: Span | None) -> int:
+    return span.object_bytes or span.offset + span.length if span else 0
+
+
+def _lead(layout: Layout, name: str, nearness: _Nearness, k: int) -> Lead:
+    row = layout.row(slot := slot_of(name))
+    if k > 1:
+        return Lead(k, {number: [id] for number, id in enumerate(row)})
+    owners = sorted(layout.owners(slot, k), key=nearness)
+    return Lead(k, {WHOLE.number: owners + row[len(owners) :]})

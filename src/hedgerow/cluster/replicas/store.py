@@ -1,27 +1,30 @@
 """`Objects` on the cluster's own disks."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from operator import attrgetter
 from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
 from hedgerow.cluster.replicas.messages import (
     DELETE,
     DELETE_MARKS,
     EPOCHS,
-    INSPECT,
     JUDGE_LOSSES,
     LOSSES,
     MARKS,
     NAMES,
     PUT_MARK,
+    REPORT,
     STATUS,
     Listed,
     N,
 )
-from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.placement import Placement, slot_of
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.replicas.writing import Writer
@@ -41,7 +44,7 @@ T = TypeVar("T")
 
 
 def open_objects(cluster: Cluster, me: Node, peers: Peers) -> Objects:
-    return open_bucket(cluster, Path(me.data, "refused-by-bucket")) or ReplicatedObjects(cluster, me, peers)
+    return open_bucket(cluster, Path(me.data, "refused-by-bucket")) or ReplicatedObjects(peers)
 
 
 def open_bucket(cluster: Cluster, refusal: Path | None = None) -> Objects | None:
@@ -66,15 +69,16 @@ def open_bucket(cluster: Cluster, refusal: Path | None = None) -> Objects | None
 
 
 class ReplicatedObjects(Local, Choosing, Gathering):
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
-        self._placement = Placement(cluster)
+    def __init__(self, peers: Peers) -> None:
+        self._placement = Placement.following(peers.live)
         self._peers = peers
-        self._stragglers = Stragglers(self._placement, peers)
+        self._stragglers = Stragglers(peers)
+        self._inquiry = Inquiry(peers)
         self._misses = 0
-        disk = Disk(me)
+        disk = Disk(me := peers.live.me)
         self._own = disk.objects if me.storage else None
-        self._reader = Reader(self._placement, me, disk, peers)
-        self._writer = Writer(self._placement, me, disk, peers)
+        self._reader = Reader(disk, peers)
+        self._writer = Writer(disk, peers)
 
     async def put(self, name: str, data: Bytes) -> None:
         await self._writer.put(name, data)
@@ -88,28 +92,28 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     def choices(self, size_bytes: int) -> int:
         return self._writer.load.choices(size_bytes)
 
-    def choose(self, hash_starts: bytes) -> int:
-        return self._writer.load.choose(hash_starts)
+    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
+        return self._writer.load.choose(hash_starts, size_bytes)
 
     def place(self, name: str) -> Place | None:
         return self._own.place(name) if self._own else None
 
     async def epochs(self) -> list[int]:
-        return self._union(await self._ask_all(EPOCHS, None))
+        return await self._list(EPOCHS, None)
 
     async def names(self, epoch: int) -> list[str]:
-        return self._union(await self._ask_all(NAMES, epoch))
+        return await self._list(NAMES, epoch)
 
     async def delete(self, names: Sequence[str]) -> None:
         for start in range(0, len(names), DELETE_BATCH):
-            await self._ask_all(DELETE, list(names[start : start + DELETE_BATCH]))
+            await self._ask_all(DELETE, list(names[start : start + DELETE_BATCH]), int)
 
     async def marks(self) -> list[str]:
         """A disk with no mark at all may be new. It speaks for nothing that its node had before."""
-        replies = await self._ask_most(MARKS, None)
-        if len(replies) < len(self._placement.nodes):
+        placement, replies = await self._ask_most(MARKS, None)
+        if len(replies) < len(placement.nodes):
             replies = {node: listed for node, listed in replies.items() if listed.found}
-        return self._union(replies)
+        return _union(placement, replies)
 
     async def put_mark(self, name: str) -> None:
         """Marks go to every machine, so that each disk says whose it is. The next stamp does for repair."""
@@ -119,76 +123,90 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         await self._ask_all(DELETE_MARKS, list(names))
 
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
-        """Have every node hash its copies of these objects. Damaged ones are then repaired."""
-        nodes = self._placement.nodes
-        found = {name: Copies("unknown") for name in names}
-        distinct = list(found)
+        """Have every node verify what it has of these objects. What is damaged is then repaired."""
+        found, distinct = dict[str, Copies](), list(dict.fromkeys(names))
         for start in range(0, len(distinct), VERIFY_BATCH):
-            batch = distinct[start : start + VERIFY_BATCH]
-            replies = await self._stragglers.each(INSPECT, nodes, batch)
-            nodes = [
-                node for node in nodes if node.name in replies or not self._peers.is_suspect(node, "blobs")
-            ]
-            # Another cluster file may name machines that ours lacks, and the copies may have moved there.
-            alike = {node for node, reply in replies.items() if reply.layout == self._placement.layout}
-            for position, name in enumerate(batch):
-                copies = found[name]
-                held = {node: reply.conditions[position] for node, reply in sorted(replies.items())}
-                copies.intact = [node for node in held if held[node] == "good"]
-                copies.damaged = [node for node in held if held[node] == "damaged"]
-                owners = sorted(node.name for node in self._placement.owners(name))
-                copies.missing = [node for node in owners if held.get(node) in ("missing", "deleted")]
-                holders = owners if copies.intact else sorted(node.name for node in self._placement.nodes)
-                heard = held if copies.intact else alike
-                copies.unreachable = [node for node in holders if node not in heard]
-                if copies.intact:
-                    copies.state = "covered" if self._are_enough(copies.intact) else "readable"
-                elif not copies.unreachable:
-                    copies.state = "lost" if copies.damaged else "absent"
+            findings = await self._inquiry.find(REPORT, batch := distinct[start : start + VERIFY_BATCH])
+            found |= {name: _copies(self._placement(), name, findings[name]) for name in batch}
         return found
 
     async def losses(self) -> set[str]:
-        return set[str]().union(*(await self._stragglers.each(LOSSES, self._placement.nodes, None)).values())
+        return set[str]().union(
+            *(await self._stragglers.each(LOSSES, self._placement().nodes, None)).values()
+        )
 
     async def judge_losses(self, verdicts: Mapping[str, Verdict]) -> None:
-        await self._stragglers.each(JUDGE_LOSSES, self._placement.nodes, dict(verdicts))
+        await self._stragglers.each(JUDGE_LOSSES, self._placement().nodes, dict(verdicts))
 
     async def is_short_of_room(self) -> bool:
-        replies = await self._stragglers.each(STATUS, self._placement.nodes, None)
+        replies = await self._stragglers.each(STATUS, self._placement().nodes, None)
         return any(is_nearly_full(it.disk_total_bytes, it.disk_free_bytes) for it in replies.values())
-
-    def _are_enough(self, holders: Collection[str]) -> bool:
-        return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority
 
     def is_cut_off(self) -> bool:
         """Whether too few zones answer this process for it to store an object."""
-        answering = {node.name for node in self._placement.nodes if not self._peers.is_suspect(node, "blobs")}
-        return not self._are_enough(answering)
+        placement = self._placement()
+        answering = {node.id for node in placement.nodes if not self._peers.is_suspect(node, "blobs")}
+        return not placement.can_take_a_put(answering)
 
     def misses(self) -> int:
         return self._misses
 
-    def _union(self, replies: Mapping[str, Listed[N]]) -> list[N]:
-        """Any one machine may have taken its zone's copy, so a zone is heard only if all of its machines are.
+    async def _list(self, method: Method[R, Listed[N]], request: R) -> list[N]:
+        """During a move, an object may leave a machine that has yet to look for one that has looked already."""
+        placement, replies = await self._ask_all(method, request, attrgetter("since"))
+        listing = _union(placement, replies)
+        if len(placement.map.layouts) == 1:
+            return listing
+        again = _union(*await self._ask_all(method, request, attrgetter("since")))
+        both = sorted({*listing, *again})
+        return Partial(both) if isinstance(listing, Partial) or isinstance(again, Partial) else both
 
-        One that has not caught up may have lost what it acknowledged. Then only all together are sure to have it.
-        """
-        placement = self._placement
-        found = sorted(set[N]().union(*(listed.found for listed in replies.values())))
-        whole = {node for node, listed in replies.items() if listed.whole_layout == placement.layout}
-        are_all_heard = len(replies) == len(placement.nodes)
-        is_complete = are_all_heard or len(placement.zones_within(whole)) >= placement.majority
-        return found if is_complete else Partial(found)
+    async def _ask_all(
+        self, method: Method[R, T], request: R, since_of: Callable[[T], int] = lambda _: 0
+    ) -> tuple[Placement, dict[str, T]]:
+        """It asks again if a holder knows of a newer layout, which may have more machines."""
+        while True:
+            placement = self._placement()
+            if not (replies := await self._stragglers.each(method, placement.nodes, request)):
+                self._misses += 1
+                raise Unavailable("no storage node can be reached")
+            if (since := max(map(since_of, replies.values()))) <= placement.map.version:
+                self._misses += len(replies) < len(placement.nodes)
+                return placement, replies
+            await self._peers.live.at_least(since)
 
-    async def _ask_all(self, method: Method[R, T], request: R) -> dict[str, T]:
-        replies = await self._stragglers.each(method, self._placement.nodes, request)
-        self._misses += len(replies) < len(self._placement.nodes)
-        if not replies:
-            raise Unavailable("no storage node can be reached")
-        return replies
-
-    async def _ask_most(self, method: Method[R, T], request: R) -> dict[str, T]:
-        replies = await self._stragglers.each(method, self._placement.nodes, request)
-        if not self._are_enough(replies):
+    async def _ask_most(self, method: Method[R, T], request: R) -> tuple[Placement, dict[str, T]]:
+        placement = self._placement()
+        replies = await self._stragglers.each(method, placement.nodes, request)
+        if not placement.can_take_a_put(replies):
             raise Unavailable("too few zones can be reached to tell whose the objects are")
-        return replies
+        return placement, replies
+
+
+def _union(placement: Placement, replies: Mapping[str, Listed[N]]) -> list[N]:
+    """A machine that has not caught up may have lost what it acknowledged. Then only all together are sure."""
+    found = sorted(set[N]().union(*(listed.found for listed in replies.values())))
+    whole = {
+        id for id, listed in replies.items() if listed.is_whole and listed.since <= placement.map.version
+    }
+    return (
+        found if len(replies) == len(placement.nodes) or placement.meets_every_put(whole) else Partial(found)
+    )
+
+
+def _copies(placement: Placement, name: str, finding: Finding) -> Copies:
+    def named(ids: Iterable[str]) -> list[str]:
+        return sorted(placement.by_id[id].name for id in ids if id in placement.by_id)
+
+    found = finding.found
+    ks = Counter(held.k for it in found.values() for held in (*it.sound, *it.damaged))
+    owners = placement.layout.owners(slot_of(name), max(ks, key=lambda k: ks[k] - k, default=1))
+    return Copies(
+        finding.state,
+        intact=named(id for id in found if found[id].sound),
+        damaged=named(id for id in found if found[id].damaged),
+        missing=named(id for id in owners if id in found and not (found[id].sound or found[id].damaged)),
+        unreachable=named(
+            id for id in (owners if finding.is_readable else placement.by_id) if id not in found
+        ),
+    )

@@ -1,7 +1,7 @@
 """Calls to many nodes that do not wait long for a few. A node whose disk hangs on reads still answers pings."""
 
 import asyncio
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
@@ -28,28 +28,35 @@ class Patience:
 
     async def wait(self, node: Node, answer: Awaitable[T]) -> T:
         clock = asyncio.get_running_loop().time
-        began, seconds = clock(), self._seconds.get(node.name, PATIENCE_SECONDS)
+        began, seconds = clock(), self._seconds.get(node.id, PATIENCE_SECONDS)
         try:
             async with asyncio.timeout(seconds):
                 given = await answer
         except TimeoutError:
-            self._seconds[node.name] = 2 * seconds
+            self._seconds[node.id] = 2 * seconds
             raise Unavailable(f"{node.name} gave no answer in {seconds:.0f} s") from None
-        self._seconds[node.name] = max(PATIENCE_SECONDS, _TIMES_SLOWER * (clock() - began))
+        self._seconds[node.id] = max(PATIENCE_SECONDS, _TIMES_SLOWER * (clock() - began))
         return given
 
 
 class Stragglers:
-    def __init__(self, placement: Placement, peers: Peers) -> None:
-        self._placement = placement
+    def __init__(self, peers: Peers) -> None:
+        self._placement = Placement.following(peers.live)
         self._peers = peers
         self._overdue: set[str] = set()
         """The nodes that have yet to answer a call that was given up on. They are asked, but not waited for."""
 
-    async def each(self, method: Method[R, T], nodes: Sequence[Node], request: R) -> dict[str, T]:
+    async def each(
+        self,
+        method: Method[R, T],
+        nodes: Sequence[Node],
+        request: R,
+        are_enough: Callable[[Mapping[str, T]], bool] = lambda _: False,
+    ) -> dict[str, T]:
         """`Method.each`. Once a majority of zones have answered, a node that is far slower counts as unreachable.
 
         Until then, a node that failed is asked again while any other has yet to reply: it may have been restarting.
+        It ends at once if the answers so far `are_enough`.
         """
         clock, answers, took = asyncio.get_running_loop().time, dict[str, T](), [0.0]
 
@@ -60,27 +67,30 @@ class Stragglers:
                 took.append(clock() - began)
 
         async def ask_again(node: Node) -> None:
-            while node.name not in answers:
+            while node.id not in answers:
                 await asyncio.sleep(_AGAIN_SECONDS)
                 await ask(node)
 
         calls = {spawn(ask(node)): node for node in nodes}
         waiting, again = set(calls), set[asyncio.Task[None]]()
         try:
-            while waiting and len(self._placement.zones_within(set(answers))) < self._placement.majority:
+            while waiting and not (self._placement().meets_every_put(answers) or are_enough(answers)):
                 done, _ = await asyncio.wait(waiting | again, return_when=asyncio.FIRST_COMPLETED)
                 waiting, again = waiting - done, again - done
                 for call in done:
                     call.result()
                 for call, node in calls.items():
-                    if call in done and node.name not in answers:
+                    if call in done and node.id not in answers:
                         again.add(spawn(ask_again(node)))
             abandon(again)
-            if waiting := {call for call in waiting if calls[call].name not in self._overdue}:
-                patience = max(PATIENCE_SECONDS, _TIMES_SLOWER * max(took))
-                _, waiting = await asyncio.wait(waiting, timeout=patience)
-            for call in waiting:
-                self._watch(calls.pop(call).name, call)
+            waiting = {call for call in waiting if calls[call].id not in self._overdue}
+            until = clock() + max(PATIENCE_SECONDS, _TIMES_SLOWER * max(took))
+            while waiting and not are_enough(answers):
+                done, waiting = await asyncio.wait(
+                    waiting, timeout=until - clock(), return_when=asyncio.FIRST_COMPLETED
+                )
+                while waiting and not done:
+                    self._watch(calls.pop(call := waiting.pop()).id, call)
             for call in filter(asyncio.Task.done, calls):
                 call.result()
             return dict(answers)

@@ -1,0 +1,80 @@
+"""Asks every machine what it has of some objects. Only this says that one is absent or lost."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.coverage import coverage
+from hedgerow.cluster.map.live import FOLLOW_SECONDS
+from hedgerow.cluster.replicas.messages import Found, Reports
+from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.stragglers import Stragglers
+from hedgerow.errors import Unavailable
+from hedgerow.storage.copies import State
+from hedgerow.storage.objects import epoch_of
+
+_MOST_ROUNDS = 8
+
+
+class Finding(NamedTuple):
+    state: State
+    found: dict[str, Found]
+    """By id, from those that answered."""
+
+    @property
+    def is_readable(self) -> bool:
+        return self.state in ("covered", "readable")
+
+    def repeats(self, earlier: "Finding") -> bool:
+        held = [{id: it.sound for id, it in each.found.items() if it.sound} for each in (self, earlier)]
+        return self.state == earlier.state and held[0] == held[1]
+
+
+class Inquiry:
+    def __init__(self, peers: Peers) -> None:
+        self._live = peers.live
+        self._placement = Placement.following(peers.live)
+        self._stragglers = Stragglers(peers)
+
+    async def find(
+        self, method: Method[list[str], Reports], names: Sequence[str], *, until_readable: bool = False
+    ) -> dict[str, Finding]:
+        """A fragment may move between two looks, so "absent" and "lost" take two rounds with the same answers."""
+        settled, earlier = dict[str, Finding](), dict[str, Finding]()
+        for _ in range(_MOST_ROUNDS):
+            findings, is_timely = await self._round(method, list(names), until_readable)
+            for name, finding in findings.items():
+                is_proved = name in earlier and finding.repeats(earlier[name])
+                if finding.is_readable or (is_timely if finding.state == "unknown" else is_proved):
+                    settled[name] = finding
+            earlier = findings
+            if not (names := [name for name in names if name not in settled]):
+                break
+            if not is_timely:
+                await asyncio.sleep(FOLLOW_SECONDS / 4)
+        return settled | {name: Finding("unknown", earlier[name].found) for name in names}
+
+    async def _round(
+        self, method: Method[list[str], Reports], names: list[str], until_readable: bool
+    ) -> tuple[dict[str, Finding], bool]:
+        """Also whether every whole machine had our version of the map."""
+        placement = self._placement()
+
+        def finding(replies: Mapping[str, Reports], at: int) -> Finding:
+            reports = {id: reply.report(at) for id, reply in replies.items()}
+            state = coverage(placement.map, epoch_of(names[at]), reports).state
+            return Finding(state, {id: reply.found[at] for id, reply in replies.items()})
+
+        def are_enough(replies: Mapping[str, Reports]) -> bool:
+            return until_readable and all(finding(replies, at).is_readable for at in range(len(names)))
+
+        replies = await self._stragglers.each(method, placement.nodes, names, are_enough)
+        versions = {it.whole_at for it in replies.values() if it.whole_at is not None}
+        findings = {name: finding(replies, at) for at, name in enumerate(names)}
+        if not all(it.is_readable for it in findings.values()):
+            with suppress(Unavailable):
+                await self._live.at_least(max(versions, default=0))
+        return findings, versions <= {placement.map.version}
