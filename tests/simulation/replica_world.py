@@ -5,10 +5,10 @@ import os
 import random
 import shutil
 import sqlite3
-from functools import partial
 import tempfile
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 from zlib import crc32
@@ -20,22 +20,26 @@ from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.replicas import blob_handlers, keep, load, open_objects, writing
 from hedgerow.cluster.replicas import names as entries
-from hedgerow.cluster.replicas.repair import keeper
-from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
-from hedgerow.storage.coding import pieces
-from hedgerow.storage.object_logs.objects import keys_in
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.repair import keeper
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
+from hedgerow.storage.coding import pieces
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import writes
+from hedgerow.storage.object_logs.objects import keys_in
 from hedgerow.storage.objects import Absent
 
 GIVE_UP_SECONDS = 1.2
 """As long as a link waits for a peer that is silent."""
 SMALL_PIECES = [(pieces, "BYTES_A_PIECE", 64), (entries, "BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
 """With these settings, objects of a few hundred bytes are coded."""
+
+
+def joined(body):
+    return b"".join(body) if isinstance(body, list) else bytes(body)
 
 
 class Machine:
@@ -144,8 +148,7 @@ class Peers:
 
     def start(self, node, role, method, body):
         reply = self._world.loop.create_future()
-        body = b"".join(body) if isinstance(body, list) else bytes(body)
-        self._world.spawn(self._carry(self._world.machines[node.id], method, body, reply))
+        self._world.spawn(self._carry(self._world.machines[node.id], method, joined(body), reply))
         return reply
 
     def is_suspect(self, node, role):
@@ -194,11 +197,11 @@ class Peers:
         error = handling.exception()
         if error and not isinstance(error, Unavailable | OSError):
             world.bugs.append(error)
-        if await travel(self._machine, 0 if error else len(handling.result())):
+        if await travel(self._machine, 0 if error else len(joined(handling.result()))):
             if error:
                 fail(error if isinstance(error, Absent) else Unavailable(str(error)))
             elif not reply.done():
-                reply.set_result(bytes(handling.result()))
+                reply.set_result(joined(handling.result()))
 
 
 class World:
@@ -212,7 +215,7 @@ class World:
             self.make_machine(name)
         first = first_map(self.cluster)
         self.stored = MemorySource(changes.coded_from_the_start(first) if is_coded else first)
-        self.placement = Placement(self.map)
+        self.placement = Placement(self.map, LiveMap(self.cluster, self.cluster.nodes[0], self.map, self.stored))
         """Under the first map."""
         self.map_lag = 1.0
         """About how many seconds a process that is not a keeper takes to learn of a new map by itself."""
@@ -242,7 +245,7 @@ class World:
         for machine in new:
             machine.start()
         await self.until(lambda: all(machine.is_whole() for machine in new))
-        self.change(changes.admitted)
+        self.change(changes.admitted, names.split())
 
     def retire(self, names):
         self.change(changes.reshaped, retire=names.split(), may_lower_f=True)

@@ -2,10 +2,9 @@
 
 import asyncio
 import os
-from functools import partial
 
 import pytest
-from replica_storm import ALL_FAULTS, Broken, Storm
+from replica_storm import ALL_FAULTS, Storm
 from replica_world import SMALL_PIECES, simulate
 
 from hedgerow.cluster.map import changes

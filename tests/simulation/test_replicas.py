@@ -1,8 +1,6 @@
 """Copies under lost calls, pauses, partitions, crashes, and old, empty or damaged disks."""
 
-import asyncio
 import os
-from contextlib import suppress
 
 import pytest
 from replica_storm import FAULTS, Broken, Storm
@@ -10,9 +8,6 @@ from replica_world import simulate
 
 from hedgerow.cluster.replicas import writing
 from hedgerow.cluster.replicas.repair import catalog, following
-from hedgerow.errors import Unavailable
-from hedgerow.storage.naming import named
-from hedgerow.storage.objects import Absent, object_name
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 FIVE = "a b c d e"

@@ -9,11 +9,11 @@ from functools import partial
 import pytest
 from replica_world import simulate, stamp_of_contents
 
-from hedgerow.cluster.replicas import catalog, feed, following, keeper
-from hedgerow.cluster.replicas.messages import GET, GET_MANY
+from hedgerow.cluster.replicas.messages import FETCH, READ
+from hedgerow.cluster.replicas.repair import catalog, feed, following, keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs.changes import Changes
-from hedgerow.storage.objects import Absent, Lost, object_name
+from hedgerow.storage.objects import Lost, object_name
 
 SHORT_PATROL = [(catalog, "PATROLLED_AT_ONCE", 2), (catalog, "NOTES_LEFT", 1)]
 NO_PATROL = [(catalog.Catalog, "_patrol", lambda _: None), (catalog, "NOTES_LEFT", 1)]
@@ -51,7 +51,7 @@ def hold_up_reads(machines):
 
     goes_on = asyncio.Event()
     for machine in machines:
-        machine.handlers |= {it.name: partial(later, machine.handlers[it.name]) for it in (GET, GET_MANY)}
+        machine.handlers |= {it.name: partial(later, machine.handlers[it.name]) for it in (FETCH, READ)}
     return goes_on
 
 
@@ -67,7 +67,7 @@ def test_a_restart_looks_at_no_more_of_an_older_store(layout):
         looks, offered, real_read = Counter(), [], feed.Feed.read
 
         def read(self, request):
-            offered.append((page := real_read(self, request)).names)
+            offered.append((page := real_read(self, request)).entries)
             return page
 
         def stamp(catalog, epoch):
@@ -102,7 +102,7 @@ def test_a_copy_of_an_old_epoch_that_goes_while_its_node_is_down_is_never_denied
         assert first not in a.held()
 
         def is_back():
-            assert not isinstance(a.disk.explain_miss(first, world.placement.layout), Absent)
+            assert first in a.held() or not a.is_whole() or a.disk.missed({first: []}) != set()
             return a.held() == set(names) and a.is_whole()
 
         assert not is_back()
@@ -118,7 +118,7 @@ def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one(scrubs):
         await world.start()
         a, b, c, d, _ = world.machines.values()
         owners = {a.node, b.node, c.node}
-        name, _ = [await put(a, at, lambda it: set(world.placement.owners(it)) == owners) for at in (1, 2)]
+        name, _ = [await put(a, at, lambda it: set(world.placement.owners(it, 1)) == owners) for at in (1, 2)]
         await asyncio.sleep(6)
         is_seen = hold_up_reads([a, c] * scrubs)
         await restart(b, lambda: shutil.rmtree(b.disk.objects.epoch_folder(1)))
@@ -193,7 +193,7 @@ def test_a_spare_fetches_a_copy_that_it_took_after_its_cursors_were_saved(faults
         await c.crash()
         d.puts_wait_until, e.puts_wait_until = world.loop.now + 8, 1e4
         owners = {a.node, b.node, c.node}
-        putting = a.spawn(put(a, 2, lambda name: set(world.placement.owners(name)) == owners))
+        putting = a.spawn(put(a, 2, lambda name: set(world.placement.owners(name, 1)) == owners))
         await asyncio.sleep(7)
         d.save_disk()
         name = await putting

@@ -12,12 +12,19 @@ import uvloop
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects, storage_status
+from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.settings import secrets
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import object_name
+from hedgerow.util.tasks import abandon
+
+ALONE = first_map(Cluster([Node("a", "a", "a", "", ports_from(7000), 1)], "", False))
 
 
 def with_rig(test):
@@ -50,31 +57,32 @@ class Rig:
         self.random = random.Random(0)
         self._ports = {}
         self._running = {}
-        self._peers = []
+        self._peers, self._following = [], []
+        self.stored = None
         secrets.create(folder / "secrets", [])
 
     def describe(self, names, retire=(), tls=False):
-        """Write the cluster file. Running nodes keep the one that they started with."""
-        nodes = [
-            Node(
-                name,
-                "127.0.0.1",
-                name[0],
-                str(self.folder / name),
-                self._port(name),
-                1,
-                retire=name in retire,
-            )
-            for name in names.split()
-        ]
-        self.cluster = Cluster(nodes, str(self.folder / "secrets"), tls)
+        """Found a cluster of whole copies. A later call begins the move that adds and retires machines."""
+        nodes = [Node(it, "127.0.0.1", it[0], str(self.folder / it), self._port(it), 1) for it in names.split()]
+        self.cluster = Cluster(nodes, str(self.folder / "secrets"), tls, zones_are_declared=True)
+        self.stored = self.stored or MemorySource(first_map(self.cluster))
+        added = [machine_of(it) for it in nodes if it.id not in self.stored.map.zones()]
+        if added or retire:
+            self.stored.map = changes.reshaped(self.stored.map, added, retire, may_lower_f=True)
+            self.stored.map = changes.with_voters(self.stored.map, self.stored.map.wanted_voters())
+            self.stored.map = changes.with_index(self.stored.map, [])
         self.outsider = Node("outsider", "127.0.0.1", "a", str(self.folder / "outsider"), {}, 1, False)
         self.peers = self.new_peers(self.outsider)
         self.objects = open_objects(self.cluster, self.outsider, self.peers)
 
     def new_peers(self, node):
-        self._peers.append(Peers(self.cluster, node))
-        return self._peers[-1]
+        self._peers.append(peers := Peers(self.cluster, node))
+        peers.follow(LiveMap(self.cluster, node, self.stored.map, self.stored))
+        self._following.append(asyncio.create_task(peers.live.follow()))
+        return peers
+
+    def owners(self, name):
+        return self.stored.map.layout.owners(slot_of(name), 1)
 
     def objects_on(self, name):
         node = self.cluster.node(name)
@@ -84,8 +92,8 @@ class Rig:
         for name in names.split() if names else [node.name for node in self.cluster.nodes]:
             await self.stop(name)
             node = self.cluster.node(name)
-            listener = await serve(self.cluster, node, "blobs", blob_handlers(self.cluster, node) | handlers)
-            work = keep(self.cluster, node, self.new_peers(node)) if keeper else asyncio.sleep(0)
+            listener = await serve(self.cluster, node, "blobs", blob_handlers(self.new_peers(node)) | handlers)
+            work = keep(self.new_peers(node)) if keeper else asyncio.sleep(0)
             self._running[name] = listener, asyncio.create_task(work)
 
     async def stop(self, names):
@@ -97,6 +105,7 @@ class Rig:
 
     async def close(self):
         await asyncio.gather(*map(self.stop, list(self._running)))
+        abandon(self._following)
         for peers in self._peers:
             await peers.close()
         for reservation in self._ports.values():
@@ -134,7 +143,7 @@ class Rig:
                 path.unlink()
 
     async def status(self):
-        return await storage_status(self.cluster, self.peers)
+        return await storage_status(self.peers)
 
     async def until(self, node, check):
         async def reached():
@@ -142,9 +151,13 @@ class Rig:
 
         await eventually(reached)
 
+    async def moved(self):
+        await eventually(lambda: asyncio.sleep(0, len(self.stored.map.layouts) == 1))
+        await self.peers.live.fresh()
+
     async def settled(self, names=()):
         """Wait until every running node is whole, and each object is with its owners and nobody else."""
-        zones = {node.zone for node in self.cluster.nodes if not node.retire}
+        zones = self.stored.map.layout.row(0)
 
         async def reached():
             copies = (
@@ -163,4 +176,4 @@ class Rig:
             self._ports[name] = reservation = socket.socket()
             reservation.bind(("127.0.0.1", 0))
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-        return {"blobs": self._ports[name].getsockname()[1]}
+        return ports_from(self._ports[name].getsockname()[1] - ports_from(0)["blobs"])

@@ -3,12 +3,11 @@
 import asyncio
 import os
 
-import numpy as np
 import pytest
+from replica_rig import ALONE
 
-from hedgerow.cluster.replicas import catalog
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.placement import SLOTS
+from hedgerow.cluster.replicas.repair import catalog
 from hedgerow.cluster.settings import config
 from hedgerow.storage.objects import object_name
 
@@ -26,14 +25,14 @@ def test_a_file_of_the_wrong_size_is_noted_for_repair(tmp_path, monkeypatch, siz
 
     def scan(listed):
         for _ in range(len(names) + 1):
-            listed.scan({})
+            listed.scan(ALONE, {})
         return disk.wanted()
 
-    listed = catalog.Catalog(disk, "layout", np.ones(SLOTS, np.bool_))
+    listed = catalog.Catalog(disk, ALONE, "a")
     assert scan(listed) == []
     os.truncate(disk.objects.file(names[0]), size)
     if restarts:
         listed.close()
-        listed = catalog.Catalog(disk, "layout", np.ones(SLOTS, np.bool_))
+        listed = catalog.Catalog(disk, ALONE, "a")
     assert scan(listed) == names[:1]
     listed.close()

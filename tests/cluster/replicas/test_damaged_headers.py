@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import keeper
-from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.repair import keeper
+from hedgerow.cluster.replicas.repair.catalog import Catalog
 from hedgerow.storage.object_logs import records
 
 
@@ -33,7 +33,7 @@ async def test_it_is_restored(rig, monkeypatch, finder):
         monkeypatch.setattr("hedgerow.storage.object_logs.listing.LogFile.reaches", lambda *_: False)
     name, data = await rot_a_header(rig, monkeypatch)
     if finder == "reader":
-        Disk(rig.cluster.node("a")).explain_miss(name, (await rig.status())["a"].layout)
+        assert Disk(rig.cluster.node("a")).missed({name: []}) == {name}
 
     async def is_restored():
         return await rig.copy("a", name) == data

@@ -23,18 +23,18 @@ async def test_copies_that_are_deleted_on_their_way_are_not_stored(rig):
     was_read, may_answer = asyncio.Event(), asyncio.Event()
 
     def delayed(node):
-        serve = handlers.blob_handlers(rig.cluster, rig.cluster.node(node))[messages.GET_MANY.name]
+        serve = handlers.blob_handlers(rig.new_peers(rig.cluster.node(node)))[messages.FETCH.name]
 
-        async def get_many(body):
+        async def fetch(body):
             answer = await serve(body)
             was_read.set()
             await may_answer.wait()
             return answer
 
-        return get_many
+        return fetch
 
     for node in "ab":
-        await rig.start(node, get_many=delayed(node))
+        await rig.start(node, fetch=delayed(node))
     await rig.start("c")
     await was_read.wait()
     await rig.objects.delete(list(stored))

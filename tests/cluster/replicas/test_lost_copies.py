@@ -7,9 +7,9 @@ import pytest
 from replica_rig import eventually, with_rig
 
 from hedgerow.backup.passes import read_some
-from hedgerow.cluster.replicas import keep, keeper
+from hedgerow.cluster.replicas import keep
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.repair import keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span
@@ -50,7 +50,7 @@ async def test_an_object_whose_copies_are_all_damaged_is_damaged(rig, nodes):
 
 
 @with_rig
-async def test_it_is_not_lost_while_a_node_is_silent_catching_up_or_of_another_layout(rig):
+async def test_it_is_not_lost_while_a_node_is_silent_catching_up_or_new(rig):
     [name] = await with_all_copies_damaged(rig, "a b c")
     await rig.stop("c")
     await assert_unknown(rig.objects, name)
@@ -60,9 +60,7 @@ async def test_it_is_not_lost_while_a_node_is_silent_catching_up_or_of_another_l
     await rig.settled()
     with pytest.raises(Damaged):
         await rig.objects_on("a").get(name)
-    rig.describe("a b c1")
-    await rig.start("c1")
-    await rig.settled()
+    rig.describe("a b c c1")
     await assert_unknown(rig.objects, name)
 
 
@@ -72,7 +70,7 @@ async def test_it_is_not_lost_while_a_node_fails_to_give_its_good_copy(rig):
         raise Unavailable("too much work is waiting")
 
     rig.describe("a")
-    await rig.start(get=refuse)
+    await rig.start(read=refuse, fetch=refuse)
     [name] = await rig.fill(1)
     await rig.settled([name])
     await assert_unknown(rig.objects, name)
@@ -108,7 +106,7 @@ async def test_only_a_lost_object_that_was_never_published_is_not_counted_as_mis
 
     for name in stored:
         Disk(node).want(name)
-    keeping = asyncio.create_task(keep(rig.cluster, node, rig.new_peers(node), is_unpublished))
+    keeping = asyncio.create_task(keep(rig.new_peers(node), is_unpublished))
     try:
         await eventually(lambda: asyncio.sleep(0, asked.count(held) > 1))
         await rig.until("a", lambda status: status.missing == status.beyond_repair == 1)
@@ -200,7 +198,7 @@ async def test_a_spare_stops_counting_a_loss_once_the_owners_have_the_object(rig
     await rig.stop("a1 a2 b c")
     for folder in list(rig.folder.glob("*/objects/0000000[12]")):
         shutil.rmtree(folder)
-    [spare] = set(rig.cluster.nodes).difference(Placement(rig.cluster).owners(name))
+    [spare] = [it for it in rig.cluster.nodes if it.id not in rig.owners(name)]
     for each in name, gone:
         Disk(spare).want(each)
     await rig.start()

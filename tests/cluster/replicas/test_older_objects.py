@@ -4,15 +4,14 @@ import asyncio
 import shutil
 from contextlib import closing
 
-import numpy as np
 import pytest
+from replica_rig import ALONE
 
-from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.catalog_file import CatalogFile
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Cursor
-from hedgerow.cluster.replicas.names import pack
-from hedgerow.cluster.replicas.placement import SLOTS
+from hedgerow.cluster.replicas.names import pack, unpack
+from hedgerow.cluster.replicas.repair.catalog import Catalog
 from hedgerow.cluster.settings import config
 from hedgerow.storage.objects import object_name
 
@@ -26,18 +25,18 @@ def node(tmp_path):
 
 
 def started(node):
-    return closing(Catalog(Disk(node), "layout", np.ones(SLOTS, np.bool_)))
+    return closing(Catalog(Disk(node), ALONE, "a"))
 
 
 def is_fetched_and_deleted(disk, catalog):
     asyncio.run(disk.objects.put(NAME, b"clip"))
-    catalog.scan({})
+    catalog.scan(ALONE, {})
     asyncio.run(disk.delete([NAME]))
 
 
 def is_deleted_and_offered(disk, catalog):
     asyncio.run(disk.delete([NAME]))
-    assert catalog.lacking(pack([NAME])) == []
+    assert unpack(catalog.lacking(pack([NAME]))) == []
 
 
 @pytest.mark.parametrize("restarts", [0, 1, 2])
@@ -45,10 +44,10 @@ def is_deleted_and_offered(disk, catalog):
 def test_a_name_is_offered_again_once_its_deletion_has_gone_with_the_objects(node, tmp_path, event, restarts):
     objects = Disk(node).objects.path
     with started(node) as catalog:
-        catalog.scan({})
+        catalog.scan(ALONE, {})
         shutil.copytree(objects, tmp_path / "older")
         event(Disk(node), catalog)
-        catalog.scan(PAST_IT)
+        catalog.scan(ALONE, PAST_IT)
     for _ in range(restarts):
         with started(node) as catalog:
             assert catalog.summary.followed == PAST_IT
@@ -57,13 +56,13 @@ def test_a_name_is_offered_again_once_its_deletion_has_gone_with_the_objects(nod
 
     with started(node) as catalog:
         assert catalog.summary.followed == {}
-        assert catalog.lacking(pack([NAME])) == [NAME]
+        assert unpack(catalog.lacking(pack([NAME]))) == [NAME]
 
 
 def test_objects_from_before_the_last_start_are_listed_again(node, tmp_path):
     objects = Disk(node).objects.path
     with started(node) as catalog:
-        catalog.scan(PAST_IT)
+        catalog.scan(ALONE, PAST_IT)
     shutil.copytree(objects, tmp_path / "older")
     with started(node):
         pass
@@ -85,7 +84,7 @@ def test_a_keeper_that_dies_as_it_takes_notes_keeps_its_catalog(node, monkeypatc
         raise SystemExit
 
     with started(node) as catalog:
-        catalog.scan(PAST_IT)
+        catalog.scan(ALONE, PAST_IT)
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
         patch.setattr(CatalogFile, "save", dying)
         started(node)

@@ -6,9 +6,8 @@ from contextlib import closing
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import feed, keeper
-from hedgerow.cluster.replicas.catalog import Catalog
-from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.repair import feed, keeper
+from hedgerow.cluster.replicas.repair.catalog import Catalog
 from hedgerow.cluster.settings import config
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.folder import FolderObjects
@@ -66,8 +65,7 @@ async def test_one_of_five_becomes_whole_while_another_is_dead(rig):
     stored = await rig.fill(30)
     await rig.start("a")
     await rig.until("a", lambda status: status.whole)
-    owners = Placement(rig.cluster).owners
-    assert rig.held("a") == {name for name in stored if rig.cluster.node("a") in owners(name)}
+    assert rig.held("a") == {name for name in stored if "a" in rig.owners(name)}
 
 
 @with_rig
@@ -232,29 +230,30 @@ async def test_copies_move_when_machines_change_and_stay_readable(rig, before, a
 
     rig.describe(after, retire)
     reader = asyncio.create_task(read_forever())
-    for node in sorted(after.split(), key=before.split().__contains__):
+    for node in set(after.split()) - set(before.split()):
         await rig.start(node)
+    await rig.moved()
+    await rig.stop(" ".join(retire))
     await rig.settled(stored)
     assert not reader.done(), reader.exception()
     reader.cancel()
-    for node in after.split():
-        assert bool(rig.held(node)) == (node not in retire)
+    for node in set(after.split()) - set(retire):
+        assert rig.held(node) == {name for name in stored if node in rig.owners(name)}
 
 
 @with_rig
 async def test_a_retiring_machine_keeps_its_copies_until_they_are_taken(rig):
-    rig.describe("a1 b c")
+    rig.describe("a1")
     await rig.start()
     stored = await rig.fill(10)
     await rig.settled(stored)
-    rig.describe("a1 a2 b c", retire=["a1"])
-    await rig.start("a1 b c")
+    rig.describe("a1 a2", retire=["a1"])
     await rig.start("a2", keeper=False)
-    await rig.until("a1", lambda status: status.whole and status.misplaced == 10)
+    await rig.until("a1", lambda status: status.whole and status.misplaced == status.to_move == 10)
     await asyncio.sleep(1.5)
-    assert rig.held("a1") == set(stored)
+    assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
     await rig.start("a2")
-    await rig.until("a1", lambda status: status.objects == 0)
+    await rig.moved()
     assert rig.held("a2") == set(stored)
 
 
@@ -290,7 +289,7 @@ async def test_one_of_five_becomes_whole_while_another_answers_but_can_save_no_s
     await rig.settled(await rig.fill(20))
     scan, read_only = Catalog.scan, rig.folder / "e/repair"
     monkeypatch.setattr(
-        Catalog, "scan", lambda it, followed: it._disk.notes == read_only or scan(it, followed)
+        Catalog, "scan", lambda it, *given: it._disk.notes == read_only or scan(it, *given)
     )
 
     await rig.start("a")

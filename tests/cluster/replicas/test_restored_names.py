@@ -7,9 +7,8 @@ from pathlib import Path
 
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import keeper
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.errors import Unavailable
+from hedgerow.cluster.replicas.repair import placing
 from hedgerow.format.marks import Mark
 
 BEFORE, RESTORED = (Mark("0" * 16, digit * 16, 1, "0" * 16).name for digit in "01")
@@ -34,30 +33,17 @@ def all_know_the_history(rig):
 
 @with_rig
 async def test_a_retiring_machine_keeps_them_until_its_heir_has_them(rig, monkeypatch):
-    rig.describe("a1 a2 b c")
+    rig.describe("a1 a2")
     stored = await delete_and_restore(rig)
     await eventually(lambda: asyncio.to_thread(lambda: rig.held("a1") | rig.held("a2") == set(stored)))
-    rounds, refused, hand_over = [], [], keeper.Keeper._hand_over
-
-    async def refuse(_):
-        refused.append(1)
-        raise Unavailable("too much work is waiting")
-
-    async def counting(self):
-        await hand_over(self)
-        rounds.extend([self] * (self._me.name == "a1"))
-
-    monkeypatch.setattr(keeper.Keeper, "_hand_over", counting)
-    rig.describe("a1 a2 b c", retire=["a1"])
-    await rig.start(put=refuse)
-    await eventually(lambda: asyncio.to_thread(lambda: refused))
-    rounds.clear()
-    await eventually(lambda: asyncio.to_thread(lambda: len(rounds) > 3))
+    monkeypatch.setattr(placing, "DELETION_SECONDS", 1000)
+    rig.describe("a1 a2", retire=["a1"])
+    await rig.until("a2", lambda status: status.stuck)
     assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
 
     await rig.objects.put_mark(RESTORED)
 
-    await eventually(lambda: asyncio.to_thread(lambda: not rig.held("a1")))
+    await rig.moved()
     assert rig.held("a2") == set(stored)
 
 
@@ -75,7 +61,8 @@ async def test_a_machine_that_was_away_fetches_them_once_it_has_the_new_mark(rig
 
 
 @with_rig
-async def test_a_retiring_machine_that_missed_a_deletion_is_emptied(rig):
+async def test_a_retiring_machine_that_missed_a_deletion_is_let_go(rig, monkeypatch):
+    monkeypatch.setattr(placing, "DELETION_SECONDS", 1)
     rig.describe("a1 a2 b c")
     await rig.start()
     await rig.settled(stored := await rig.fill(40))
@@ -87,7 +74,7 @@ async def test_a_retiring_machine_that_missed_a_deletion_is_emptied(rig):
     rig.describe("a1 a2 b c", retire=["a1"])
     await rig.start()
 
-    await eventually(lambda: asyncio.to_thread(lambda: not rig.held("a1")))
+    await rig.moved()
     assert rig.held("a2") == missed
 
 

@@ -6,13 +6,12 @@ import shutil
 from contextlib import closing
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
-from replica_rig import with_rig
+from replica_rig import ALONE, with_rig
 
-from hedgerow.cluster.replicas import keeper
-from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.repair import keeper
+from hedgerow.cluster.replicas.repair.catalog import Catalog
 from hedgerow.storage.object_logs import LoggedObjects, objects, records
 from hedgerow.storage.objects import hash_of, object_name
 
@@ -31,8 +30,8 @@ def append(folder, count, epoch=1, torn=False):
 
 def start(folder):
     disk = Disk(SimpleNamespace(data=folder))
-    with closing(Catalog(disk, "layout", np.ones(1 << 16, np.bool_))) as catalog:
-        catalog.scan({})
+    with closing(Catalog(disk, ALONE, "a")) as catalog:
+        catalog.scan(ALONE, {})
     return disk
 
 

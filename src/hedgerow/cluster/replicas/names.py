@@ -14,7 +14,7 @@ from hedgerow.storage.objects import NAME_LENGTH
 Entries: TypeAlias = NDArray[np.bytes_]
 Mask: TypeAlias = NDArray[np.bool_]
 
-ENTRY, KEY, ENCODING, NAME = (np.dtype((np.bytes_, size)) for size in (28, 26, 25, 24))
+ENTRY, KEY, ENCODING, NAME = (np.dtype(f"S{size}") for size in (28, 26, 25, 24))
 """An entry, and its starts: the key, the name with its k, and the name."""
 END = b"\xff" * NAME.itemsize
 """It sorts after every entry."""
@@ -138,7 +138,7 @@ def lengths_of(entries: Entries) -> NDArray[np.intp]:
 
 def are_long(entries: Entries) -> Mask:
     """Whether the object would have more pieces, if its layout and the live machines allowed."""
-    return lengths_of(entries) > BYTES_A_PIECE
+    return np.asarray(lengths_of(entries) > BYTES_A_PIECE)
 
 
 def _field(entries: Entries, name: str) -> NDArray[np.intp]:

@@ -1,22 +1,15 @@
 """What an operator asks about the copies."""
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.replicas.messages import (
-    STATUS,
-    NodeStatus,
-)
-from hedgerow.cluster.replicas.placement import Placement
-from hedgerow.cluster.settings.config import Cluster
+from hedgerow.cluster.replicas.messages import STATUS, NodeStatus
 
 
-async def storage_status(cluster: Cluster, peers: Peers) -> dict[str, NodeStatus | None]:
-    """The status of each storage node, or None if it cannot be reached."""
-    nodes = Placement(cluster).nodes
+async def storage_status(peers: Peers) -> dict[str, NodeStatus | None]:
+    """By id, the status of each storage node, or None if it cannot be reached."""
+    nodes = [peers.live.node(id) for id in peers.live.map.zones()]
     replies = await STATUS.each(peers, nodes, None)
-    return {node.name: replies.get(node.name) for node in nodes}
+    return {node.id: replies.get(node.id) for node in nodes}
 
 
-async def whole_nodes(cluster: Cluster, peers: Peers) -> dict[str, NodeStatus]:
-    """Those that have the share which this cluster file gives them."""
-    layout, statuses = Placement(cluster).layout, await storage_status(cluster, peers)
-    return {name: it for name, it in statuses.items() if it and it.whole and it.layout == layout}
+async def whole_nodes(peers: Peers) -> dict[str, NodeStatus]:
+    return {id: it for id, it in (await storage_status(peers)).items() if it and it.whole}
