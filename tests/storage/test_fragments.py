@@ -9,7 +9,8 @@ from hedgerow.engine.payloads import parts
 from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.fragments import BLOCK_BYTES, Fragment
+from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment
+from hedgerow.storage.coding.keys import Held, key_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, NEARLY_FULL_BYTES, Cut, choose_k
 from hedgerow.storage.objects import Damaged, object_name
 
@@ -22,15 +23,11 @@ def content(size):
 
 def stored(data, k, count):
     name = object_name(1, data)
-    return name, [head + body for head, body in fragments.encode(name, data, k, range(count))]
+    return name, fragments.stored(name, data, [Held(k, number) for number in range(count)])
 
 
-def read(name, fragment, start, stop):
-    """As a holder would, from its disk."""
-    found = Fragment.parse(name, fragment)
-    head, body = fragment[: found.head_bytes], fragment[found.head_bytes :]
-    blocks = found.blocks(start, stop)
-    return found.verified(head, body[blocks.start : blocks.stop], start, stop)
+def read(fragment, start, stop):
+    return fragment[HEADER_BYTES:][start:stop]
 
 
 def test_the_stored_form_never_changes():
@@ -60,16 +57,16 @@ def test_any_k_fragments_give_the_object_any_range_and_any_other_fragment(size, 
     name, every = stored(data, k, 2 * k + 1)
     for _ in range(8):
         numbers, lost = draw.sample(range(2 * k + 1), k), draw.randrange(2 * k + 1)
-        held = {found.number: body for found, body in (fragments.unpack(name, every[n]) for n in numbers)}
+        held = {n: read(every[n], 0, None) for n in numbers}
         assert cut.decode(held) == data
         [body] = cut.rebuild(held, [lost])
-        assert Fragment(name, cut, lost).head(body) + body == every[lost]
+        assert Fragment(name, cut, lost).header(body) + body == every[lost]
 
         start, stop = sorted([draw.randint(0, size), draw.choice([size, draw.randint(0, size)])])
         healthy, degraded = [], []
         for number, *within in cut.stretches(start, stop - start):
-            healthy.append(read(name, every[number], *within))
-            degraded += cut.rebuild({n: read(name, every[n], *within) for n in numbers}, [number], *within)
+            healthy.append(read(every[number], *within))
+            degraded += cut.rebuild({n: read(every[n], *within) for n in numbers}, [number], *within)
         assert b"".join(healthy) == b"".join(degraded) == data[start:stop]
 
 
@@ -79,8 +76,7 @@ def test_one_piece_is_a_bare_copy():
     assert cut.encode(data, [0, 2]) == [data, data]
     assert cut.decode({2: data}) == data
     assert cut.stretches(5, 10) == [(0, 5, 15)]
-    with pytest.raises(ValueError):
-        stored(data, 1, 3)
+    assert stored(data, 1, 3)[1] == [data] * 3
 
 
 @pytest.mark.parametrize("clip_bytes", [payloads.LARGE_BYTES, 128_000, 500_000, payloads.PART_BYTES])
@@ -107,34 +103,27 @@ def test_a_large_object_takes_under_2_2_times_its_size(f):
 
 def test_any_changed_byte_and_any_other_length_is_damage():
     name, every = stored(content(300), 2, 3)
-    for fragment in every:
+    for number, fragment in enumerate(every):
+        assert fragments.is_sound(key := key_of(name, Held(2, number)), fragment)
         flipped = (fragment[:at] + bytes([byte ^ 1]) + fragment[at + 1 :] for at, byte in enumerate(fragment))
         short = (fragment[:length] for length in range(len(fragment)))
-        for bad in itertools.chain(flipped, short, [fragment + b"\0"]):
-            with pytest.raises(Damaged):
-                fragments.unpack(name, bad)
-        with pytest.raises(Damaged):
-            fragments.unpack(object_name(2, content(300)), fragment)
+        assert not any(
+            fragments.is_sound(key, bad) for bad in itertools.chain(flipped, short, [fragment + b"\0"])
+        )
 
 
-def test_damage_spoils_only_its_block():
-    name, every = stored(data := content(6 * BLOCK_BYTES), 2, 2)
-    bad = bytearray(every[0])
-    bad[-BLOCK_BYTES - 1] ^= 1
-    assert read(name, bad, 5, BLOCK_BYTES) == data[5:BLOCK_BYTES]
-    assert read(name, bad, 2 * BLOCK_BYTES, 3 * BLOCK_BYTES) == data[2 * BLOCK_BYTES : 3 * BLOCK_BYTES]
-    with pytest.raises(Damaged):
-        read(name, bad, 5, BLOCK_BYTES + 1)
+def test_a_sound_fragment_does_not_pass_for_one_of_another_object_k_or_number():
+    name, every = stored(data := content(300), 2, 4)
+    for other, held in (object_name(2, data), (2, 3)), (name, (3, 3)), (name, (2, 2)), (name, (1, 0)):
+        assert not fragments.is_sound(key_of(other, Held(*held)), every[3])
+    assert not fragments.is_sound(key_of(name, Held(2, 3)), every[3][:HEADER_BYTES] + read(every[2], 0, None))
 
 
-def test_a_sound_block_does_not_pass_for_one_of_another_k_or_number():
-    data = content(12 * BLOCK_BYTES)
-    name, k = object_name(1, data), 2
-    [(head, body)] = fragments.encode(name, data, k, [3])
-    assert Fragment(name, Cut(len(data), k), 3).verified(head, body[:BLOCK_BYTES], 0, 9) == body[:9]
-    for other_k, number in (3, 3), (k, 2):
-        with pytest.raises(Damaged):
-            Fragment(name, Cut(len(data), other_k), number).verified(head, body[:BLOCK_BYTES], 0, 9)
+@pytest.mark.parametrize("wrong", range(4))
+def test_one_decoding_does_without_a_fragment_that_was_made_wrongly(wrong):
+    name, every = stored(data := content(1536), 3, 4)
+    every[wrong] = Fragment(name, Cut(len(data), 3), wrong).header(bytes(512)) + bytes(512)
+    assert data in fragments.decodings({key_of(name, Held(3, n)): kept for n, kept in enumerate(every)})
 
 
 def test_too_few_or_short_fragments_and_ranges_outside_are_refused():

@@ -19,6 +19,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_wor
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
 from hedgerow.storage.naming import named
+from hedgerow.storage.naming import SALT_BYTES
 from hedgerow.storage.objects import Bytes, Objects, Span
 
 MAX_ROWS = 1 << POSITION_BITS
@@ -104,12 +105,24 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         said = self.object, self.size, self.producer, self.keys, self.header_checksum, self.is_removal
         return blake3(msgspec.msgpack.encode(said)).digest(_HASH_BYTES)
 
+    @property
+    def likely_bytes(self) -> int:
+        """The size of its object, if a cluster chose the name."""
+        return self.header_offset + self.header_length + SALT_BYTES
+
     def header_span(self) -> Span:
-        return Span(self.header_offset, self.header_length, lambda data: _sum(data) == self.header_checksum)
+        return Span(
+            self.header_offset,
+            self.header_length,
+            lambda data: _sum(data) == self.header_checksum,
+            self.likely_bytes,
+        )
 
     def words_span(self) -> Span:
         length = self.header_offset - self.claims_offset
-        return Span(self.claims_offset, length, lambda data: _sum(data) == self.words_checksum)
+        return Span(
+            self.claims_offset, length, lambda data: _sum(data) == self.words_checksum, self.likely_bytes
+        )
 
     def slot_bounds(self) -> list[int]:
         """Where each slot starts in its packed claims, and where the last ends."""
@@ -123,7 +136,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         def verify(data: Bytes) -> bool:
             return [each & 0xFFFFFFFF for each in _sums(data, bounds)] == sums
 
-        return Span(bounds[0], bounds[-1] - bounds[0], verify)
+        return Span(bounds[0], bounds[-1] - bounds[0], verify, self.likely_bytes)
 
 
 class Column(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -141,7 +154,7 @@ class Column(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.plain_bytes or self.offsets[-1] - self.offsets[0]
 
 
-def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
+def pages_span(pages: Sequence[Sequence[Any]], object_bytes: int = 0) -> Span:
     """The span of pages that lie side by side. Each begins with its offset, its end and its checksum."""
     first = pages[0][0]
 
@@ -151,7 +164,7 @@ def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
         view = memoryview(data)
         return all(_sum(view[page[0] - first : page[1] - first]) == page[2] for page in pages)
 
-    return Span(first, pages[-1][1] - first, verify)
+    return Span(first, pages[-1][1] - first, verify, object_bytes)
 
 
 class Header(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):

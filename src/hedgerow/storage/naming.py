@@ -8,7 +8,8 @@ from blake3 import blake3
 from hedgerow.storage.objects import Bytes, Objects, epoch_prefix, hash_of
 
 MOST_CHOICES = 512
-_SALTS = [number.to_bytes(2) for number in range(MOST_CHOICES)]
+SALT_BYTES = 2
+_SALTS = [number.to_bytes(SALT_BYTES) for number in range(MOST_CHOICES)]
 
 
 class Choosing(ABC):

@@ -154,10 +154,10 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def _list(self, method: Method[R, Listed[N]], request: R) -> list[N]:
         """During a move, an object may leave a machine that has yet to look for one that has looked already."""
         placement, replies = await self._ask_all(method, request, attrgetter("since"))
-        listing = _union(placement, replies)
+        listing: list[N] = _union(placement, replies)
         if len(placement.map.layouts) == 1:
             return listing
-        again = _union(*await self._ask_all(method, request, attrgetter("since")))
+        again: list[N] = _union(*await self._ask_all(method, request, attrgetter("since")))
         both = sorted({*listing, *again})
         return Partial(both) if isinstance(listing, Partial) or isinstance(again, Partial) else both
 

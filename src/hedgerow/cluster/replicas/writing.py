@@ -47,7 +47,7 @@ HASTY_BURST_BYTES = 2 << 20
 MOST_PATIENCE_SECONDS = 0.5
 """After this, or after the usual patience if that is longer, a spare is sent a copy regardless."""
 
-_Copy: TypeAlias = asyncio.Future[Any]
+_Copy: TypeAlias = asyncio.Future[Node]
 
 
 class _TooFew(Unavailable):

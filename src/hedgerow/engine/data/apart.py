@@ -10,6 +10,7 @@ from hedgerow.engine.data import _pages
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
 from hedgerow.format.segment import pages_span
+from hedgerow.storage.coding.pieces import FULL_BYTES
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Local, Objects
 from hedgerow.util.pace import pace
@@ -59,7 +60,7 @@ async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> No
 
     async def read(runs: Sequence[list[_Wanted]]) -> None:
         await pace.give_way()
-        found = await get_many(objects, [(run[0][4].hex(), pages_span(run)) for run in runs])
+        found = await get_many(objects, [(run[0][4].hex(), pages_span(run, FULL_BYTES)) for run in runs])
         await pace.give_way()
         for run, data in zip(runs, found, strict=True):
             view = memoryview(data)

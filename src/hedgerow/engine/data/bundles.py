@@ -86,7 +86,8 @@ class Bundles:
 
     async def pages(self, bundle: Bundle, part: Part, pages: Directory) -> list[Entries]:
         """Read consecutive pages."""
-        data = await self._objects.get(part.object, pages_span(pages))
+        span = pages_span(pages)._replace(object_bytes=part.directory_offset + part.pages * PAGE.itemsize)
+        data = await self._objects.get(part.object, span)
         return decode_pages(_schema(bundle.schema), pages, data)
 
     async def _near(self, producer: str, rows: I64, types: Types) -> list[Entries]:

@@ -24,7 +24,8 @@ async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
     header = Header.decode(await objects.get(segment.object, segment.header_span()))
     column = header.columns[claimed_column(header.columns) or ""]
     span = pages_span(
-        [(*ends, sum) for ends, sum in zip(pairwise(column.offsets), column.checksums, strict=True)]
+        [(*ends, sum) for ends, sum in zip(pairwise(column.offsets), column.checksums, strict=True)],
+        segment.likely_bytes,
     )
     data = memoryview(await objects.get(segment.object, span))
     pages = [

@@ -81,7 +81,8 @@ class Pages:
         return load
 
     async def read(self, reads: list[_Read]) -> None:
-        spans, began = [pages_span(pages) for _, pages in reads], time.monotonic()
+        spans = [pages_span(pages, visit.segment.likely_bytes) for visit, pages in reads]
+        began = time.monotonic()
         wanted = [(visit.segment.object, span) for (visit, _), span in zip(reads, spans, strict=True)]
         stored = await get_many(self._objects, wanted)
         seconds = (time.monotonic() - began) * min(1, READS_AT_ONCE / len(reads))
