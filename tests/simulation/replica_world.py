@@ -34,7 +34,7 @@ from hedgerow.storage.objects import Absent
 
 GIVE_UP_SECONDS = 1.2
 """As long as a link waits for a peer that is silent."""
-SMALL_PIECES = [(pieces, "BYTES_A_PIECE", 64), (entries, "BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
+SMALL_PIECES = [(pieces, "_BYTES_A_PIECE", 64), (entries, "_BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
 """With these settings, objects of a few hundred bytes are coded."""
 
 
@@ -215,7 +215,9 @@ class World:
             self.make_machine(name)
         first = first_map(self.cluster)
         self.stored = MemorySource(changes.coded_from_the_start(first) if is_coded else first)
-        self.placement = Placement(self.map, LiveMap(self.cluster, self.cluster.nodes[0], self.map, self.stored))
+        self.placement = Placement(
+            self.map, LiveMap(self.cluster, self.cluster.nodes[0], self.map, self.stored)
+        )
         """Under the first map."""
         self.map_lag = 1.0
         """About how many seconds a process that is not a keeper takes to learn of a new map by itself."""

@@ -123,7 +123,7 @@ async def _await_whole(cluster: Cluster) -> list[str]:
     deadline = time.monotonic() + _WHOLE_S
     async with connected(cluster) as (peers, _, _):
         while True:
-            whole = await whole_nodes(cluster, peers)
+            whole = await whole_nodes(peers)
             late = [node.name for node in peers.live.active() if node.storage and node.id not in whole]
             if not late or time.monotonic() > deadline:
                 return late

@@ -63,7 +63,9 @@ class Rig:
 
     def describe(self, names, retire=(), tls=False):
         """Found a cluster of whole copies. A later call begins the move that adds and retires machines."""
-        nodes = [Node(it, "127.0.0.1", it[0], str(self.folder / it), self._port(it), 1) for it in names.split()]
+        nodes = [
+            Node(it, "127.0.0.1", it[0], str(self.folder / it), self._port(it), 1) for it in names.split()
+        ]
         self.cluster = Cluster(nodes, str(self.folder / "secrets"), tls, zones_are_declared=True)
         self.stored = self.stored or MemorySource(first_map(self.cluster))
         added = [machine_of(it) for it in nodes if it.id not in self.stored.map.zones()]
@@ -92,7 +94,9 @@ class Rig:
         for name in names.split() if names else [node.name for node in self.cluster.nodes]:
             await self.stop(name)
             node = self.cluster.node(name)
-            listener = await serve(self.cluster, node, "blobs", blob_handlers(self.new_peers(node)) | handlers)
+            listener = await serve(
+                self.cluster, node, "blobs", blob_handlers(self.new_peers(node)) | handlers
+            )
             work = keep(self.new_peers(node)) if keeper else asyncio.sleep(0)
             self._running[name] = listener, asyncio.create_task(work)
 

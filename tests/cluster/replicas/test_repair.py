@@ -288,9 +288,7 @@ async def test_one_of_five_becomes_whole_while_another_answers_but_can_save_no_s
     await rig.start()
     await rig.settled(await rig.fill(20))
     scan, read_only = Catalog.scan, rig.folder / "e/repair"
-    monkeypatch.setattr(
-        Catalog, "scan", lambda it, *given: it._disk.notes == read_only or scan(it, *given)
-    )
+    monkeypatch.setattr(Catalog, "scan", lambda it, *given: it._disk.notes == read_only or scan(it, *given))
 
     await rig.start("a")
 

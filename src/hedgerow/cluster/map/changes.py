@@ -146,6 +146,11 @@ def with_index(map: Map, index: Sequence[Share], next_index: Sequence[Share] = (
     return _next(map, index=tuple(index), next_index=tuple(next_index))
 
 
+def renewed(map: Map) -> Map:
+    """Only the version changes, so that movers look again at what they have counted on."""
+    return _next(map)
+
+
 def advanced(map: Map, watermark: int) -> Map:
     """For the mover, once no put for an older layout can land. It drops old fragments only after this is stored."""
     if len(map.layouts) == 1 or watermark <= map.watermark:

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 SLOTS = 4096
-_LEAST_OWNERS = 3
+LEAST_OWNERS = 3
 
 State: TypeAlias = Literal["joining", "active", "dead", "retiring", "retired"]
 """Only the active are in new rows. A joining machine is given nothing until it runs, and a dead one may return.
@@ -78,7 +78,7 @@ class Layout(msgspec.Struct, frozen=True):
 
     def owners(self, slot: int, k: int) -> list[str]:
         """Those that keep an object of k pieces. The rest of the row are spares."""
-        return self.row(slot)[: max(k + self.f, _LEAST_OWNERS)]
+        return self.row(slot)[: max(k + self.f, LEAST_OWNERS)]
 
 
 class Share(msgspec.Struct, frozen=True):

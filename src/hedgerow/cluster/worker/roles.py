@@ -84,7 +84,7 @@ async def run_front(
 async def run_blobs(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    await serve(cluster, me, "blobs", watcher.guard(blob_handlers(cluster, me), but=("get", "status")))
+    await serve(cluster, me, "blobs", watcher.guard(blob_handlers(peers), but=("read", "status")))
     await when_available(watcher.check_disk)
 
 
@@ -177,7 +177,7 @@ async def run_keeper(
         return dict(zip(Peers.ranked(producer, bundlers()), (1, 8), strict=False)).get(me, 0)
 
     await when_available(watcher.check_disk)
-    keeping = keep(cluster, me, peers, lambda name: needs_no_copy(refs, engine, name))
+    keeping = keep(peers, lambda name: needs_no_copy(refs, engine, name))
     await asyncio.gather(keeping, collect(), remove_when_unused(live))
 
 

@@ -36,7 +36,7 @@ def zone_positions(map: Map, layout: Layout, id: str) -> Positions:
 
 def owners_of(entries: Entries, f: int) -> NDArray[np.intp]:
     """How many of the first positions own each, at the k that it has."""
-    return np.maximum(ks_of(entries) + f, LEAST_OWNERS)
+    return np.asarray(np.maximum(ks_of(entries) + f, LEAST_OWNERS))
 
 
 def are_owned(entries: Entries, at: Positions, f: int) -> Mask:
@@ -46,7 +46,7 @@ def are_owned(entries: Entries, at: Positions, f: int) -> Mask:
 
 def are_numbered_for(entries: Entries, at: Positions) -> Mask:
     places = at[slots_of(entries)]
-    return np.where(ks_of(entries) == 1, places != NOWHERE, numbers_of(entries) == places)
+    return np.asarray(np.where(ks_of(entries) == 1, places != NOWHERE, numbers_of(entries) == places))
 
 
 def are_in_place(sorted_entries: Entries, layout: Layout, id: str) -> Mask:

@@ -161,15 +161,10 @@ def encoded(objects: Mapping[str, Bytes], keys: Iterable[str]) -> dict[str, byte
     return made
 
 
-def decoded(name: str, stored: Mapping[str, bytes]) -> bytes | None:
-    """The object, if these fragments of one k give it."""
+def decoded(name: str, stored: Mapping[str, bytes]) -> Bytes | None:
+    """The object, if these give it."""
     with suppress(Damaged, ValueError):
-        if (data := stored.get(name)) is None:
-            parts = [fragments.unpack(name, each) for each in stored.values()]
-            (cut,) = {fragment.cut for fragment, _ in parts}
-            data = cut.decode({fragment.number: body for fragment, body in parts})
-        if is_intact(name, data):
-            return data
+        return next((data for data in fragments.decodings(stored) if is_intact(name, data)), None)
     return None
 
 
