@@ -114,7 +114,8 @@ class Site:
         sizes = [it.stored_bytes for it in (await storage_status(self.peers)).values()]
         skew = max(abs(size * len(sizes) / sum(sizes) - 1) for size in sizes)
         print(
-            f"{step:8} {seconds:5.1f} s {cpu:6.1f} s of CPU  stored {sum(sizes) / total_bytes:.2f} times, {skew:.1%} off even"
+            f"{step:8} {seconds:5.1f} s {cpu:6.1f} s of CPU  "
+            f"stored {sum(sizes) / total_bytes:.2f} times, {skew:.1%} off even"
         )
 
 

@@ -142,9 +142,13 @@ class Storm:
         if keys and machine not in self.rotten and self.may_harm(machine):
             name = name_of(key := self.random.choice(keys))
             [kept] = fragments.stored(name, self.acknowledged[name], [held_of(key)])
-            self.rotten[machine] = key, kept
+            self.rotten[machine], half = (key, kept), len(kept) // 2
             with open(machine.disk.objects.log_file(epoch_of(key)), "r+b") as log:
-                os.pwrite(log.fileno(), log.read().replace(kept, kept[:-1] + bytes([kept[-1] ^ 1])), 0)
+                os.pwrite(
+                    log.fileno(),
+                    log.read().replace(kept, kept[:half] + bytes(it ^ 1 for it in kept[half:])),
+                    0,
+                )
 
     def is_rotten(self, machine, key, kept):
         if name_of(key) not in self.acknowledged or key not in machine.held_keys():

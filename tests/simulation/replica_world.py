@@ -34,7 +34,7 @@ from hedgerow.storage.objects import Absent
 
 GIVE_UP_SECONDS = 1.2
 """As long as a link waits for a peer that is silent."""
-SMALL_PIECES = [(pieces, "_BYTES_A_PIECE", 64), (entries, "_BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
+SMALL_PIECES = [(pieces, "BYTES_A_PIECE", 64), (entries, "BYTES_A_PIECE", 64), (entries, "_UNIT_BYTES", 64)]
 """With these settings, objects of a few hundred bytes are coded."""
 
 

@@ -6,8 +6,9 @@ import pytest
 from replica_storm import FAULTS, Broken, Storm
 from replica_world import simulate
 
+from hedgerow.cluster.map import coverage
 from hedgerow.cluster.replicas import writing
-from hedgerow.cluster.replicas.repair import catalog, following
+from hedgerow.cluster.replicas.repair import catalog, following, placing
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 FIVE = "a b c d e"
@@ -43,12 +44,17 @@ def test_nor_is_one_in_an_epoch_that_only_a_note_points_to(layout, seed):
     simulate(seed, layout, lambda world: StormOfOldDisks(world).run(), StormOfOldDisks.SETTINGS)
 
 
+def one_more(sound, zones, count=coverage._spare_failures):
+    return (spare := count(sound, zones)) + (spare >= 0)
+
+
 async def yes(*_):
     return True
 
 
-async def all_of_them(self, names):
-    return names
+async def drop_at_once(self, map, team, sightings):
+    await self._drop(map, {self._peers.live.me.id: list(sightings)})
+    return set()
 
 
 PLANTED = {
@@ -58,8 +64,8 @@ PLANTED = {
         ["outage"],
         (following.Follower, "_is_caught_up", lambda _: True),
     ),
-    "a copy is dropped too soon": (FIVE, FAULTS, (keeper.Keeper, "_taken", all_of_them)),
-    "two zones of five acknowledge": (FIVE, FAULTS, (placement, "majority", lambda zones: 2)),
+    "a copy is dropped too soon": (FIVE, FAULTS, (placing.Placer, "place", drop_at_once)),
+    "two zones of five acknowledge": (FIVE, FAULTS, (coverage, "_spare_failures", one_more)),
     "a slow put is not confirmed": (LAYOUTS[2], ["stall"], (writing.Writer, "_confirm", yes)),
 }
 

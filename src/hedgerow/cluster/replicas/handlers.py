@@ -37,7 +37,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         disk.used_at = time.monotonic()
         head, kept = PUT.request(body)
         for key, data in kept.items():
-            if not (KEY.fullmatch(key) and await offload(len(data), is_sound, key, data)):
+            if not KEY.fullmatch(key) or not await offload(len(data), is_sound, key, data):
                 raise Unavailable(f"the bytes that arrived are not those of {key}")
         with using_reserve(head.uses_reserve), putting_cold(head.is_cold):
             return msgpack.encode(await holder.take(head.since, kept))

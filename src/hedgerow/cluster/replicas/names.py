@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from hedgerow.storage.coding.fragments import HEADER_BYTES
 from hedgerow.storage.coding.keys import WHOLE
-from hedgerow.storage.coding.pieces import _BYTES_A_PIECE
+from hedgerow.storage.coding.pieces import BYTES_A_PIECE
 from hedgerow.storage.objects import NAME_LENGTH
 
 Entries: TypeAlias = NDArray[np.bytes_]
@@ -138,7 +138,7 @@ def lengths_of(entries: Entries) -> NDArray[np.intp]:
 
 def are_long(entries: Entries) -> Mask:
     """Whether the object would have more pieces, if its layout and the live machines allowed."""
-    return np.asarray(lengths_of(entries) > _BYTES_A_PIECE)
+    return np.asarray(lengths_of(entries) > BYTES_A_PIECE)
 
 
 def _field(entries: Entries, name: str) -> NDArray[np.intp]:

@@ -158,8 +158,8 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         if len(placement.map.layouts) == 1:
             return listing
         again: list[N] = _union(*await self._ask_all(method, request, attrgetter("since")))
-        both = sorted({*listing, *again})
-        return Partial(both) if isinstance(listing, Partial) or isinstance(again, Partial) else both
+        both: list[N] = sorted({*listing, *again})
+        return Partial(both) if Partial in (type(listing), type(again)) else both
 
     async def _ask_all(
         self, method: Method[R, T], request: R, since_of: Callable[[T], int] = lambda _: 0

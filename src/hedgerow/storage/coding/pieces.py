@@ -19,7 +19,7 @@ FULL_BYTES = (4 << 20) + (64 << 10)
 """A part's 4 MiB of payloads, and room for its list of them."""
 NEARLY_FULL_BYTES = FULL_BYTES * 7 // 8
 _ALIGNMENT_BYTES = 64
-_BYTES_A_PIECE = 32 << 10
+BYTES_A_PIECE = 32 << 10
 """An object gets one more piece for each so many. Smaller ones would cost more in calls than they save in bytes."""
 
 
@@ -27,7 +27,7 @@ def choose_k(size_bytes: int, most: int, f: int, live_zones: int) -> int:
     """The k for a put, which must then reach k + f zones. With fewer zones it is k that gives way, never f."""
     if live_zones <= f:
         raise Unavailable(f"an object must reach {f + 1} zones, and {live_zones} can be reached")
-    return max(1, min(most, _divide_up(size_bytes, _BYTES_A_PIECE), live_zones - f))
+    return max(1, min(most, _divide_up(size_bytes, BYTES_A_PIECE), live_zones - f))
 
 
 class Stretch(NamedTuple):

@@ -1,0 +1,186 @@
+"""Each story passes, and fails with the fault that it is about."""
+
+import asyncio
+
+import pytest
+from replica_storm import Storm
+from replica_world import SMALL_PIECES, simulate
+from test_restarts import NO_SCRUB, restart, with_and_without
+
+from hedgerow.cluster.map import changes, coverage
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.repair import drops, fetching, placing, plans
+from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
+from hedgerow.storage.coding import fragments
+from hedgerow.storage.coding.keys import held_of
+from hedgerow.storage.objects import Absent, Lost
+from hedgerow.storage.securing import secure
+
+FIVE = "a b c d e"
+
+
+async def filled(world, count=10):
+    await world.start()
+    storm = Storm(world, sizes=[300])
+    for _ in range(count):
+        await storm.put(world.machines["a"])
+    await asyncio.sleep(1)
+    return storm
+
+
+@with_and_without(placing.Placer, "_read_back", lambda *_: asyncio.sleep(0, {}))
+def test_nothing_is_dropped_before_the_new_layout_is_read_back(faults, outcome):
+    async def story(world):
+        storm, forgetful = await filled(world), world.machines["d"]
+        forgetful.handlers |= GIVE.served_by(lambda _: asyncio.sleep(0, False))
+        world.change(changes.reshaped)
+        end = world.loop.now + 10
+        await storm.until(lambda: world.loop.now > end)
+        await restart(forgetful)
+        await storm.until(storm.is_settled)
+
+    with outcome:
+        simulate(0, FIVE, story, SMALL_PIECES + faults)
+
+
+@with_and_without(placing, "decoded", lambda *_: b"")
+def test_nor_for_parity_that_was_wrongly_made_and_passes_its_checksum(faults, outcome):
+    stored, errs = fragments.stored, [True]
+
+    def wrongly(name, data, wanted):
+        return [stored(name, data[::-1] if errs and it.number >= it.k else data, [it])[0] for it in wanted]
+
+    async def story(world):
+        storm = await filled(world)
+        world.change(changes.reshaped)
+        await asyncio.sleep(10)
+        errs.clear()
+        await storm.until(storm.is_settled)
+        for id in "ab":
+            await world.machines[id].crash()
+        read = await asyncio.gather(
+            *map(world.machines["c"].objects.get, storm.acknowledged), return_exceptions=True
+        )
+        assert read == list(storm.acknowledged.values())
+
+    with outcome:
+        simulate(0, FIVE, story, [*SMALL_PIECES, (fragments, "stored", wrongly), *faults])
+
+
+@with_and_without(drops, "is_current", lambda *_: True)
+def test_a_late_order_drops_nothing_that_a_newer_map_counts_on(faults, outcome):
+    async def story(world):
+        storm, a, late = await filled(world), world.machines["a"], []
+        take_order = a.handlers[DROP.name]
+        a.handlers |= {DROP.name: lambda body: asyncio.sleep(0, late.append(body) or b"\xc0")}
+        await world.add("a2")
+        await storm.until(world.has_moved)
+        world.retire("a2")
+        await storm.until(world.has_moved)
+        await take_order(late[0])
+        await asyncio.sleep(2)
+        storm.check()
+
+    with outcome:
+        simulate(0, "a", story, faults)
+
+
+@with_and_without(Disk, "set_fence", lambda *_: None)
+def test_no_put_for_an_old_layout_counts_once_the_mover_has_passed(faults, outcome):
+    async def story(world):
+        world.map_lag = 1e4
+        storm = await filled(world)
+        await world.add("b c")
+        await storm.until(world.has_moved)
+        await storm.put(world.machines["a"])
+        storm.check()
+
+    with outcome:
+        simulate(0, "a", story, faults)
+
+
+@with_and_without(coverage, "_spare_failures", lambda sound, _: sum(map(bool, sound.values())) - 1)
+def test_an_object_on_a_majority_is_stored_again_if_those_are_fragments(faults, outcome):
+    async def story(world):
+        storm = await filled(world, 1)
+        [name] = storm.acknowledged
+        away, asker, *_ = (world.machines[it.id] for it in world.placement.owners(name, 2))
+        await away.crash()
+        away.lose_disk(to_old=False)
+        await secure(asker.objects, [name])
+        storm.check()
+
+    with outcome:
+        simulate(0, FIVE, story, SMALL_PIECES + faults, is_coded=True)
+
+
+@with_and_without(fetching.Fetcher, "_leave_traces", lambda *_: asyncio.sleep(0))
+def test_a_node_that_cannot_rebuild_an_object_does_not_deny_it(faults, outcome):
+    async def story(world):
+        storm = await filled(world, 1)
+        [name], storm.may_harm = storm.acknowledged, lambda _: True
+        asker, *others = (world.machines[it.id] for it in world.placement.owners(name, 2))
+        for machine in others:
+            storm.rot(machine)
+        for machine in others[:2]:
+            await restart(machine, lambda it=machine: it.lose_disk(to_old=False))
+        with pytest.raises(Lost) as raised:
+            await asker.objects.get(name)
+        assert not isinstance(raised.value, Absent)
+
+    with outcome:
+        simulate(0, FIVE, story, [*SMALL_PIECES, NO_SCRUB, *faults], is_coded=True)
+
+
+@with_and_without(plans, "_presumed", lambda *_: {})
+def test_to_replace_one_of_three_dead_machines_recodes_nothing(faults, outcome):
+    async def story(world):
+        storm = await filled(world)
+        await storm.destroy("a b c")
+        world.replace("a", "a2")
+        await storm.until(world.has_moved)
+        assert {held_of(key).k for it in storm.machines for key in it.held_keys()} == {3}
+
+    with outcome:
+        simulate(0, "a b c d e f g", story, SMALL_PIECES + faults, is_coded=True)
+
+
+def test_a_torn_put_holds_up_no_move_and_is_missed_by_nobody():
+    async def story(world):
+        storm = await filled(world, 0)
+        for id in "bcde":
+            world.machines[id].puts_wait_until = 1e4
+        for _ in range(5):
+            world.machines["a"].spawn(storm.put(world.machines["a"]))
+        await asyncio.sleep(0.05)
+        await restart(world.machines["a"])
+        assert world.machines["a"].held() and not storm.acknowledged
+        await asyncio.sleep(10)
+        assert not any(it.disk.progress().missing for it in storm.machines)
+        world.retire("a")
+        await storm.until(world.has_moved, 5)
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
+
+
+def test_what_the_collector_deletes_during_a_move_does_not_come_back():
+    async def story(world):
+        storm = await filled(world)
+        is_read, is_deleted = asyncio.Event(), asyncio.Event()
+        for machine in storm.machines:
+
+            async def late(body, give=machine.handlers[GIVE.name]):
+                is_read.set()
+                await is_deleted.wait()
+                return await give(body)
+
+            machine.handlers |= {GIVE.name: late}
+        world.change(changes.reshaped)
+        await is_read.wait()
+        await world.machines["a"].objects.delete(list(storm.acknowledged))
+        is_deleted.set()
+        await world.until(world.has_moved, 5)
+        await asyncio.sleep(20)
+        assert not any(it.held() for it in storm.machines)
+
+    simulate(0, FIVE, story, SMALL_PIECES)
