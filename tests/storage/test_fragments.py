@@ -12,7 +12,7 @@ from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment
 from hedgerow.storage.coding.keys import Held, key_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, NEARLY_FULL_BYTES, Cut, choose_k
-from hedgerow.storage.objects import Damaged, object_name
+from hedgerow.storage.objects import object_name
 
 SIZES = [0, 1, 64, 65, 1000, 100_001, NEARLY_FULL_BYTES - 1, NEARLY_FULL_BYTES, FULL_BYTES, FULL_BYTES + 1]
 

@@ -18,8 +18,7 @@ from hedgerow.format import VERSION, check_version, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
-from hedgerow.storage.naming import named
-from hedgerow.storage.naming import SALT_BYTES
+from hedgerow.storage.naming import SALT_BYTES, named
 from hedgerow.storage.objects import Bytes, Objects, Span
 
 MAX_ROWS = 1 << POSITION_BITS

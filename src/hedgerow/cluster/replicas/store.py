@@ -154,12 +154,10 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def _list(self, method: Method[R, Listed[N]], request: R) -> list[N]:
         """During a move, an object may leave a machine that has yet to look for one that has looked already."""
         placement, replies = await self._ask_all(method, request, attrgetter("since"))
-        listing: list[N] = _union(placement, replies)
         if len(placement.map.layouts) == 1:
-            return listing
-        again: list[N] = _union(*await self._ask_all(method, request, attrgetter("since")))
-        both: list[N] = sorted({*listing, *again})
-        return Partial(both) if Partial in (type(listing), type(again)) else both
+            return _union(placement, replies)
+        again = await self._ask_all(method, request, attrgetter("since"))
+        return _both(_union(placement, replies), _union(*again))
 
     async def _ask_all(
         self, method: Method[R, T], request: R, since_of: Callable[[T], int] = lambda _: 0
@@ -181,6 +179,11 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         if not placement.can_take_a_put(replies):
             raise Unavailable("too few zones can be reached to tell whose the objects are")
         return placement, replies
+
+
+def _both(one: list[N], other: list[N]) -> list[N]:
+    both = sorted({*one, *other})
+    return Partial(both) if isinstance(one, Partial) or isinstance(other, Partial) else both
 
 
 def _union(placement: Placement, replies: Mapping[str, Listed[N]]) -> list[N]:
