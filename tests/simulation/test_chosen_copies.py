@@ -41,7 +41,7 @@ def test_a_writer_keeps_a_copy_and_no_copy_travels_twice(layout):
         await asyncio.sleep(6)
         machines = world.machines.values()
         assert sum(machine.received["put"] for machine in machines) < 2.15 * SIZE * len(names)
-        assert not any("get_many" in machine.received for machine in machines)
+        assert not any({"fetch", "read"} & set(machine.received) for machine in machines)
 
     simulate(0, layout, story)
 

@@ -6,7 +6,9 @@ from functools import partial
 import pytest
 from replica_world import simulate
 
-from hedgerow.cluster.replicas.messages import FEED, GET, GET_MANY, INSPECT, PUT
+from hedgerow.cluster.replicas.messages import FETCH, PUT, READ, REPORT, SKIM
+from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.messages import FEED
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Partial, object_name
 
@@ -28,7 +30,7 @@ def test_a_front_reads_from_the_others_when_its_own_disk_hangs():
     async def story(world):
         objects = await start(world)
         own = objects._reader._disk.objects
-        own.get, own.get_cached = hang, lambda *_: None
+        own.give, own.get_cached = hang, lambda *_: None
         for _ in range(200):
             assert await asyncio.wait_for(objects.get(NAME), 30) == b"data"
 
@@ -56,7 +58,7 @@ def test_few_reads_wait_for_the_own_disk():
     async def story(world):
         objects, asked = await start(world), []
         own = objects._reader._disk.objects
-        own.get = own.read_many = lambda *_: asked.append(1) or hang()
+        own.give = lambda *_: asked.append(1) or hang()
         own.get_cached = lambda *_: None
         for _ in range(200):
             assert await asyncio.wait_for(objects.get_many([(NAME, None)]), 30) == [b"data"]
@@ -69,7 +71,7 @@ def test_reads_go_on_when_a_hung_node_has_used_up_the_races():
     async def story(world):
         objects = await start(world)
         objects._reader._disk.objects.get_cached = lambda *_: None
-        objects._reader._nearest_first = lambda nodes: sorted(nodes, key=lambda it: it.name, reverse=True)
+        objects._reader._asker.nearness = lambda: "cba".index
         slow_down(world.machines["c"], 10**6)
         for _ in range(200):
             assert await asyncio.wait_for(objects.get(NAME), 30) == b"data"
@@ -170,7 +172,7 @@ def test_a_listing_ends_as_partial_if_the_others_stay_down():
 
 
 def hang_reads(machine):
-    machine.handlers = machine.handlers | {method.name: hang for method in (GET, GET_MANY, INSPECT)}
+    machine.handlers = machine.handlers | {method.name: hang for method in (READ, FETCH, REPORT, SKIM)}
 
 
 async def begin_slow_put(world):
@@ -230,7 +232,7 @@ def test_repair_goes_round_a_node_that_fails_a_read_and_then_hangs():
     async def story(world):
         emptied = await empty_disk(world)
         hang_reads(hung := world.machines["c"])
-        hung.handlers |= GET_MANY.served_by(lambda reads: asyncio.sleep(0, [None] * len(reads)))
+        hung.handlers |= FETCH.served_by(lambda reads: asyncio.sleep(0, [None] * len(reads)))
         delay(world.machines["a"], FEED, 1)
         emptied.start()
         await world.until(emptied.is_whole, 60)
@@ -244,9 +246,9 @@ def test_copies_are_handed_over_to_the_owners_that_do_not_hang():
         await world.start()
         names = {object_name(1, bytes([it])): bytes([it]) for it in range(30)}
         hung, well, holder = (world.machines[name] for name in ("a1", "a2", "a3"))
-        hung.handlers |= {INSPECT.name: hang}
+        hang_reads(hung)
         await holder.disk.objects.put_new(names)
-        theirs = {it for it in names if world.placement.owners(it) == [well.node]}
+        theirs = {it for it in names if world.map.layout.row(slot_of(it)) == [well.node.id]}
         assert theirs
         await world.until(lambda: theirs.isdisjoint(holder.held()), 100)
         assert holder.held() == names.keys() - theirs
@@ -258,7 +260,7 @@ def test_repair_ends_if_every_node_is_slow():
     async def story(world):
         emptied = await empty_disk(world)
         for name in "ac":
-            delay(world.machines[name], GET_MANY, 40)
+            delay(world.machines[name], FETCH, 40)
         emptied.start()
         await world.until(emptied.is_whole, 200)
         assert NAME in emptied.held()

@@ -5,6 +5,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.holder import Holder
+from hedgerow.storage.coding.keys import WHOLE
 from hedgerow.storage.objects import object_name
 
 
@@ -17,7 +19,8 @@ def test_only_the_damaged_copy_is_wanted(tmp_path):
         await disk.objects.put(names[1], b"the other one")
         log = Path(disk.objects.log_file(1))
         log.write_bytes(log.read_bytes().replace(b"the other one", b"the 0ther one"))
-        return await disk.inspect(names)
+        holder = Holder(disk, SimpleNamespace(map=SimpleNamespace(version=1)))
+        return [(it.sound, it.damaged) for it in (await holder.report(names, verifies=True)).found]
 
-    assert asyncio.run(damage_and_inspect()) == ["good", "damaged"]
+    assert asyncio.run(damage_and_inspect()) == [([WHOLE], []), ([], [WHOLE])]
     assert disk.wanted() == names[1:]

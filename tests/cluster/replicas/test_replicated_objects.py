@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import open_objects, reading, writing
+from hedgerow.cluster.replicas import asking, open_objects, writing
 from hedgerow.errors import Unavailable
 from hedgerow.storage import cold
 from hedgerow.storage.copies import Copies, verify_copies
@@ -68,7 +68,7 @@ async def test_a_stuck_node_holds_up_nothing_and_is_sent_a_bounded_backlog(rig, 
     monkeypatch.setattr(writing, "BACKLOG_BYTES", 5 * writing.LEAST_COST_BYTES)
     monkeypatch.setattr(writing, "BACKLOG_SECONDS", 1000)
     rig.describe("a b c")
-    await rig.start("a", keeper=False, get=stuck, put=lambda body: stuck(received.append(body)))
+    await rig.start("a", keeper=False, read=stuck, put=lambda body: stuck(received.append(body)))
     await rig.start("b c", keeper=False)
     for _ in range(20):
         [(name, data)] = (await rig.fill(1)).items()
@@ -126,9 +126,11 @@ async def test_many_reads_take_a_call_to_each_machine_and_pass_over_bad_copies(r
     wanted += [(name, Span(10, 50, data[10:60].__eq__)) for name, data in stored.items()]
     expected = [*stored.values(), *(data[10:60] for data in stored.values())]
     with monkeypatch.context() as patch:
-        patch.setattr(reading, "HEDGE_SECONDS", 1000)
-        patch.setattr(reading.Reader, "get", None)
+        patch.setattr(asking, "HEDGE_SECONDS", 1000)
+        asked, call = [], asking.Asker._call
+        patch.setattr(asking.Asker, "_call", lambda self, id, reads: asked.append(id) or call(self, id, reads))
         assert await get_many(rig.objects, wanted) == expected
+        assert len(asked) == len(set(asked))
     monkeypatch.setattr(logged, "BYTES_A_READ", 20_000)
     first = nodes.split()[0]
     rig.harm(first, stored[min(rig.held(first))], "flip")

@@ -3,9 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec import msgpack
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import blob_handlers, following, writing
+from hedgerow.cluster.replicas import blob_handlers, writing
+from hedgerow.cluster.replicas.messages import Taken
+from hedgerow.cluster.replicas.repair import following
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
 
@@ -19,7 +22,7 @@ async def test_a_copy_that_is_lost_before_the_next_is_stored_does_not_count(rig,
 
     async def held_put(body):
         await go.wait()
-        return await blob_handlers(rig.cluster, rig.cluster.node("b"))["put"](body)
+        return await blob_handlers(rig.new_peers(rig.cluster.node("b")))["put"](body)
 
     async def is_on_a():
         return name in rig.held("a")
@@ -43,7 +46,7 @@ async def test_a_lost_copy_does_not_count_because_its_answer_came_last(rig):
 
     async def forgetful_put(body):
         await asyncio.sleep(writing.RESTART_SECONDS)
-        return b""
+        return msgpack.encode(Taken(0, 0.5))
 
     await rig.start("a", keeper=False, put=forgetful_put)
     await rig.start("b", keeper=False)

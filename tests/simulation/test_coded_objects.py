@@ -1,0 +1,265 @@
+"""Puts and reads of fragments. No keeper runs, so the promise must hold from the acknowledgement on."""
+
+import asyncio
+import os
+from contextlib import suppress
+
+import pytest
+from replica_storm import Broken
+from replica_world import SMALL_PIECES, simulate
+
+from hedgerow.cluster.map.coverage import Report
+from hedgerow.cluster.replicas import messages, writing
+from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.keeper import Keeper
+from hedgerow.errors import Unavailable
+from hedgerow.storage.coding import fragments
+from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
+from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
+from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
+
+SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
+FIVE, NINE, FIFTEEN = (" ".join("abcdefghijklmno"[:count]) for count in (5, 9, 15))
+CLIP_BYTES = 128_000
+
+
+async def only_be_whole(keeper):
+    with keeper._disk.declared_whole():
+        await asyncio.Event().wait()
+
+
+def without_repair(seed, names, story, settings=SMALL_PIECES):
+    return simulate(seed, names, story, [*settings, (Keeper, "run", only_be_whole)], is_coded=True)
+
+
+async def put(world, machine, size_bytes):
+    data = world.random.randbytes(size_bytes)
+    await machine.objects.put(name := object_name(1, data), data)
+    return name, data
+
+
+def span_of(data, start, stop, guess=0):
+    return Span(start, stop - start, lambda read: bytes(read) == data[start:stop], guess)
+
+
+def row_of(world, name):
+    return [world.machines[id] for id in world.map.layout.row(slot_of(name))]
+
+
+def held_by_all(world, name):
+    keys = (key for machine in world.machines.values() for key in machine.held_keys())
+    return sorted(held_of(key) for key in keys if name_of(key) == name)
+
+
+def overwrite(machine, old, new):
+    with open(machine.disk.objects.log_file(1), "r+b") as log:
+        os.pwrite(log.fileno(), new, log.read().index(old))
+
+
+async def lose_a_minority_under_load(world):
+    draw, machines, stored = world.random, list(world.machines.values()), {}
+
+    async def write():
+        while True:
+            with suppress(Unavailable):
+                stored.update([await put(world, draw.choice(machines), draw.choice([40, 150, 3000]))])
+            await asyncio.sleep(0.2)
+
+    await world.start()
+    world.loss, writers = 0.003, [asyncio.ensure_future(write()) for _ in range(3)]
+    for machine in draw.sample(machines, 3):
+        machine.save_disk()
+        fault = draw.choice(["paused_until", "cut_until", "puts_wait_until"])
+        setattr(machine, fault, world.loop.now + draw.uniform(0, 5))
+        await asyncio.sleep(draw.uniform(1, 3))
+    for writer in writers:
+        assert writer.cancel(), writer.exception()
+    world.loss, zones = 0, draw.sample(sorted({it.node.zone for it in machines}), world.map.f)
+    for machine in (it for it in machines if it.node.zone in zones):
+        if (fault := draw.choice(["gone", "gone", "old", "rot"])) == "gone":
+            await machine.crash()
+        elif fault == "old":
+            machine.lose_disk(to_old=True)
+        else:
+            for key in sorted(key for key in machine.held_keys() if name_of(key) in stored):
+                [kept] = fragments.stored(name_of(key), stored[name_of(key)], [held_of(key)])
+                at = draw.randrange(len(kept))
+                overwrite(machine, kept, kept[:at] + bytes([kept[at] ^ 1]))
+    await asyncio.sleep(6)
+    assert stored
+    for name, data in stored.items():
+        start, stop = sorted(draw.sample(range(len(data) + 1), 2))
+        span = span_of(data, start, stop, draw.choice([0, len(data), FULL_BYTES]))
+        objects = draw.choice([it for it in machines if it.node.zone not in zones]).objects
+        try:
+            assert await objects.get(name, span) == data[start:stop]
+            assert await objects.get_many([(name, None), (name, span)]) == [data, data[start:stop]]
+        except Unavailable as error:
+            raise Broken(error) from error
+
+
+@pytest.mark.parametrize("seed", range(3 * SEEDS))
+@pytest.mark.parametrize("names", ["a b c", FIVE, "a1 a2 b c d1 d2 e", NINE, FIFTEEN])
+def test_every_acknowledged_byte_is_read_back_without_a_largest_minority(names, seed):
+    without_repair(seed, names, lose_a_minority_under_load)
+
+
+def ends_one_early(self, copy, note=writing._Put._note):
+    note(self, copy)
+    if len(self._holders) == self._needed - 1 and not self._ended.done():
+        self._ended.set_result(None)
+
+
+def repeats_a_number(self, node):
+    return Held(self._k, self._numbers[node.zone] % self._needed)
+
+
+def counts_holders(placement, name, reports: dict[str, Report]):
+    held = [each for report in reports.values() for each in report.sound]
+    return bool(held) and len(held) >= held[0].k + placement.layout.f
+
+
+PLANTED = {
+    "it acknowledges one fragment early": [(writing._Put, "_note", ends_one_early)],
+    "a number counts twice": [
+        (writing._Put, "_held", repeats_a_number),
+        (writing, "_is_covered", counts_holders),
+    ],
+}
+
+
+@pytest.mark.parametrize("fault", PLANTED)
+def test_a_planted_fault_is_caught(fault):
+    for seed in range(40):
+        try:
+            without_repair(seed, FIVE, lose_a_minority_under_load, SMALL_PIECES + PLANTED[fault])
+        except Broken:
+            return without_repair(seed, FIVE, lose_a_minority_under_load)
+    pytest.fail("no seed caught it")
+
+
+@pytest.mark.parametrize("is_fenced", [True, False])
+def test_a_writer_that_slept_through_a_move_keeps_the_new_promise(is_fenced):
+    async def story(world):
+        world.map_lag = 10**9
+        await world.start()
+        await world.add("d e f g")
+        await world.until(world.has_moved)
+        name, data = await put(world, world.machines["a"], 1000)
+        for id in "abc":
+            await world.machines[id].crash()
+        await (reader := world.machines["d"]).objects._peers.live.fresh()
+        with suppress(Unavailable):
+            return await reader.objects.get(name) == data
+        return False
+
+    planted = [] if is_fenced else [(messages.Taken, "check", lambda taken, since: taken)]
+    assert simulate(0, "a b c", story, SMALL_PIECES + planted, is_coded=True) == is_fenced
+
+
+@pytest.mark.parametrize(("away", "k"), [(0, 4), (1, 4), (2, 3), (3, 2), (4, 1)])
+@pytest.mark.parametrize("fault", ["paused_until", "puts_wait_until"])
+def test_a_spare_steps_in_and_then_k_gives_way(fault, away, k):
+    async def story(world):
+        await world.start()
+        writer, *others = world.machines.values()
+        for machine in others[:away]:
+            setattr(machine, fault, 10**6)
+        async with asyncio.timeout(3):
+            name, _ = await put(world, writer, 3000)
+        assert [held.k for held in held_by_all(world, name)].count(k) == k + 4
+        await asyncio.sleep(2)
+        async with asyncio.timeout(0.2):
+            name, _ = await put(world, writer, 3000)
+        assert [held.k for held in held_by_all(world, name)] == [k] * (k + 4)
+
+    without_repair(0, NINE, story)
+
+
+def test_a_put_is_refused_without_a_majority():
+    async def story(world):
+        await world.start()
+        for id in "cde":
+            await world.machines[id].crash()
+        with pytest.raises(Unavailable, match="too few zones"):
+            await put(world, world.machines["a"], 3000)
+
+    without_repair(0, FIVE, story)
+
+
+@pytest.mark.parametrize("fault", ["dead", "hung"])
+def test_a_clip_comes_from_one_machine_or_else_from_the_same_range_of_k(fault):
+    async def story(world):
+        async def read(start, stop):
+            """How many machines were asked, and how many times the bytes came."""
+            for machine in row:
+                machine.received.clear()
+            async with asyncio.timeout(0.5):
+                assert (
+                    await reader.objects.get(name, span_of(data, start, stop, FULL_BYTES)) == data[start:stop]
+                )
+            return sum("read" in it.received for it in row[:-1]), round(
+                reader.received["read"] / (stop - start)
+            )
+
+        await world.start()
+        name, data = await put(world, world.machines["a"], 4_100_000)
+        reader = (row := row_of(world, name))[-1]
+        assert await read(1000, 1000 + CLIP_BYTES) == (1, 1)
+        assert await read(0, len(data)) == (4, 1)
+        if fault == "dead":
+            await row[0].crash()
+        else:
+            row[0].handlers["read"] = lambda _: asyncio.Event().wait()
+        assert await read(1000, 1000 + CLIP_BYTES) == (5, 4)
+        await asyncio.sleep(2)
+        assert (await read(0, len(data)))[1] == 1
+
+    without_repair(0, NINE, story, [])
+
+
+@pytest.mark.parametrize("number", range(2))
+def test_a_fragment_that_was_made_wrongly_is_read_around(number):
+    async def story(world):
+        await world.start()
+        name, data = await put(world, machine := world.machines["a"], 1024)
+        wrong = fragments.Fragment(name, Cut(1024, 2), number).header(bytes(512)) + bytes(512)
+        overwrite(row_of(world, name)[number], *fragments.stored(name, data, [Held(2, number)]), wrong)
+        assert await machine.objects.get(name) == data
+        assert await machine.objects.get(name, span_of(data, 500, 600)) == data[500:600]
+
+    without_repair(0, FIVE, story)
+
+
+def test_absent_and_lost_are_said_only_when_proved():
+    async def story(world):
+        async def state():
+            return (await objects.verify_copies([name]))[name].state
+
+        def spoil(number):
+            [kept] = fragments.stored(name, data, [Held(2, number)])
+            overwrite(row[number], kept, bytes(len(kept)))
+
+        await world.start()
+        name, data = await put(world, world.machines["a"], 1000)
+        objects = (row := row_of(world, name))[0].objects
+        assert (await state(), await objects.names(1)) == ("covered", [name])
+        for number in 0, 1:
+            spoil(number)
+            assert (await state(), await objects.get(name)) == ("readable", data)
+        spoil(2)
+        row[4].cut_until = world.loop.now + 60  # The spare may have a fragment.
+        with pytest.raises(Unavailable) as raised:
+            await objects.get(name)
+        assert await state() == "unknown" and not isinstance(raised.value, Lost)
+        await asyncio.sleep(60)
+        with pytest.raises(Damaged):
+            await objects.get(name)
+        assert await state() == "lost"
+        name, _ = await put(world, row[0], 1000)
+        await objects.delete([name])
+        with pytest.raises(Absent):
+            await objects.get(name)
+        assert (await state(), await objects.names(1), held_by_all(world, name)) == ("absent", [], [])
+
+    without_repair(0, FIVE, story)
