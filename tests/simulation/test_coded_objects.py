@@ -14,7 +14,7 @@ from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.keeper import Keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
+from hedgerow.storage.coding.keys import Held, held_of, name_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
 

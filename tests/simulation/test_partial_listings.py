@@ -12,6 +12,7 @@ from test_cold_starts import lose_the_last_write
 from world import MemoryRefs
 from world import simulate as simulate_engine
 
+from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sweep import Swept
@@ -115,7 +116,7 @@ def test_a_listing_of_marks_that_lags_shows_no_mix_up(tmp_path):
 def test_an_object_is_not_lost_while_the_machine_that_stood_in_is_down():
     async def story(world):
         await world.start()
-        owner = world.machines[world.placement.owners(NAME)[0].name]
+        owner = world.machines[world.map.layout.row(slot_of(NAME))[0]]
         (other,) = (machine for machine in world.machines.values() if machine is not owner)
         await owner.crash()
         await other.objects.put(NAME, b"data")
@@ -147,7 +148,7 @@ def test_no_sweep_follows_a_cold_start_until_all_that_may_be_a_lost_write_is_lis
 def test_the_copy_that_a_stand_in_lost_comes_to_its_owner():
     async def story(world):
         await world.start()
-        *away, stayed = (world.machines[node.name] for node in world.placement.owners(NAME))
+        *away, stayed = (world.machines[id] for id in world.map.layout.owners(slot_of(NAME), 1))
         for owner in away:
             await owner.crash()
         await stayed.objects.put(NAME, b"data")
@@ -157,7 +158,8 @@ def test_the_copy_that_a_stand_in_lost_comes_to_its_owner():
         stand_in.start()
         await asyncio.sleep(30)
         whole = {name for name, it in world.machines.items() if it.is_whole()}
-        assert world.placement.zones_within(whole) == {stayed.node.zone}
+        zones = world.map.zones()
+        assert set(zones.values()) - {zones[id] for id in zones if id not in whole} == {stayed.node.zone}
         for owner in away:
             owner.start()
             await world.until(lambda owner=owner: owner.is_whole() or NAME in owner.held())

@@ -61,9 +61,9 @@ def test_a_node_vouches_for_no_copy_that_only_its_cache_has(tmp_path, monkeypatc
     only_cached(monkeypatch, disk.objects.log_file(1), os.path.getsize(disk.objects.log_file(1)))
     failed = store(LoggedObjects(disk.objects.path), *noise(1, 20_000))  # As by a writer that then died.
 
-    good, other = asyncio.run(disk.inspect([*kept, *failed]))
+    keys, damaged, _ = asyncio.run(disk.objects.look([*kept, *failed], verifies=True))
 
-    assert good == "good" != other
+    assert set().union(*keys.values()) - damaged == set(kept)
 
 
 def test_a_read_error_is_no_reason_to_erase_the_neighbours(tmp_path, monkeypatch):

@@ -128,7 +128,9 @@ async def test_many_reads_take_a_call_to_each_machine_and_pass_over_bad_copies(r
     with monkeypatch.context() as patch:
         patch.setattr(asking, "HEDGE_SECONDS", 1000)
         asked, call = [], asking.Asker._call
-        patch.setattr(asking.Asker, "_call", lambda self, id, reads: asked.append(id) or call(self, id, reads))
+        patch.setattr(
+            asking.Asker, "_call", lambda self, id, reads: asked.append(id) or call(self, id, reads)
+        )
         assert await get_many(rig.objects, wanted) == expected
         assert len(asked) == len(set(asked))
     monkeypatch.setattr(logged, "BYTES_A_READ", 20_000)

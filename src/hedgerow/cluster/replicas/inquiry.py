@@ -6,9 +6,8 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.coverage import coverage
-from hedgerow.cluster.map.live import FOLLOW_SECONDS
+from hedgerow.cluster.map.live import FOLLOW_SECONDS, LiveMap
 from hedgerow.cluster.replicas.messages import Found, Reports
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.stragglers import Stragglers
@@ -34,10 +33,10 @@ class Finding(NamedTuple):
 
 
 class Inquiry:
-    def __init__(self, peers: Peers) -> None:
-        self._live = peers.live
-        self._placement = Placement.following(peers.live)
-        self._stragglers = Stragglers(peers)
+    def __init__(self, live: LiveMap, stragglers: Stragglers) -> None:
+        self._live = live
+        self._placement = Placement.following(live)
+        self._stragglers = stragglers
 
     async def find(
         self, method: Method[list[str], Reports], names: Sequence[str], *, until_readable: bool = False

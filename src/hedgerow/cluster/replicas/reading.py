@@ -14,7 +14,7 @@ from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
 from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
 from hedgerow.cluster.replicas.placement import slot_of, usual_k
 from hedgerow.cluster.replicas.search import Lead, Search
-from hedgerow.cluster.replicas.stragglers import Patience
+from hedgerow.cluster.replicas.stragglers import Patience, Stragglers
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, key_of
@@ -36,7 +36,7 @@ class Reader:
         self._peers = peers
         self._live = peers.live
         self._asker = Asker(disk, peers)
-        self._inquiry = Inquiry(peers)
+        self._inquiry = Inquiry(peers.live, Stragglers(peers))
         self._known = Cache[tuple[int, int, Lead | None]](OBJECTS_KNOWN)
         """The size and k of objects that were guessed wrongly, and their holders if those had to be asked for."""
         self._reports: set[tuple[str, str]] = set()
@@ -180,6 +180,8 @@ class Reader:
         if finding.state == "unknown":
             silent = [self._live.node(id).name for id in self._live.map.zones() if id not in finding.found]
             reason = f"no answer from {', '.join(silent)}" if silent else "a node has yet to catch up"
+            if damaged := sorted(self._live.node(id).name for id, it in finding.found.items() if it.damaged):
+                reason += f"; damaged on {', '.join(damaged)}"
             return Unavailable(f"no intact copy of object {name} can be reached ({reason})")
         if any(it.sound or it.damaged for it in finding.found.values()):
             return Damaged(f"every copy of object {name} is damaged, or too few fragments are left")

@@ -73,7 +73,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         self._placement = Placement.following(peers.live)
         self._peers = peers
         self._stragglers = Stragglers(peers)
-        self._inquiry = Inquiry(peers)
+        self._inquiry = Inquiry(peers.live, self._stragglers)
         self._misses = 0
         disk = Disk(me := peers.live.me)
         self._own = disk.objects if me.storage else None

@@ -82,9 +82,9 @@ class Writer:
                 await self._peers.live.at_least(error.since)
                 if self._placement().layout.since < error.since:
                     raise
-            except _TooFew:
+            except _TooFew as error:
                 if not (most := k - 1):
-                    raise
+                    raise Unavailable(str(error)) from None
         if monotonic() - began >= RESTART_SECONDS:
             # A node that lost its copy before the last one was stored may have caught up without finding any.
             # The order of the answers does not tell which was last.
@@ -156,7 +156,8 @@ class Writer:
                         if are_enough(replies) and await self._are_enough(placement, others, name):
                             return
                 if has_ended:
-                    raise Unavailable(f"a node lost object {name} while it was being stored, or went away")
+                    gone = ", ".join(node.name for node in holders if node not in others) or "a node"
+                    raise Unavailable(f"{gone} lost object {name} while it was being stored, or went away")
         finally:
             abandon([asked])
 
