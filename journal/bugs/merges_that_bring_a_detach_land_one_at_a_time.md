@@ -12,7 +12,7 @@
 
 In one run, plain merges after those ran at 1,040 a second, against 1,580. The notes, which are kept for good, may be why. That was not checked.
 
-**Cause.** The note of a detach lies in `Version.reverts`. A change there raises the count of removals, which every plan rests on, and spoils every reservation. So all merges in flight plan again, though only the results of `enrich` need to.
+**Cause.** The note of a detach lies in `Version.notes`. A change there raises the count of removals, which every plan rests on, and spoils every reservation. So all merges in flight plan again, though only the results of `enrich` need to.
 
 **Not changed.** That count is also how a result learns that a detach came, both when it is planned and when it lands. Sparing the merges takes a count and a premise of their own, in the format, the queue and the reservations. A mistake there would let detached values back in, so the cost stays.
 
