@@ -33,8 +33,14 @@ class Process:
     """`Peers`, with a map of its own that may be stale."""
 
     def __init__(self, network, name, map):
-        self.network, self.name = network, name
+        self.network, self.name, self.avoided = network, name, Counter()
         self.live = LiveMap(SimpleNamespace(nodes=[]), network.node(name), map, self)
+
+    def avoid(self, node, role):
+        self.avoided[node] = asyncio.get_running_loop().time() + 10
+
+    def is_avoided(self, node, role):
+        return asyncio.get_running_loop().time() < self.avoided[node]
 
     def __getattr__(self, name):
         return getattr(self.network, name)

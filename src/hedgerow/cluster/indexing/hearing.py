@@ -5,7 +5,8 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
-from hedgerow.cluster.indexing.protocol import words_producer
+from hedgerow.cluster.indexing.helping import Helpers
+from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, words_producer
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import unsqueeze
@@ -17,7 +18,6 @@ from hedgerow.util.tasks import Cache
 
 _HEARD_BYTES = 256 << 20
 _PASSED_BYTES = 32 << 20
-_OVERHEAD_BYTES = 500
 _KNOWN_ENTRIES = 16 * BLOCK
 _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
@@ -30,9 +30,10 @@ _LONGEST_PAUSE_SECONDS = 0.01
 
 
 class HearingFeed(Feed):
-    def __init__(self, log: Log, slots: Slots) -> None:
+    def __init__(self, log: Log, slots: Slots, helpers: Helpers) -> None:
         super().__init__(log)
         self._slots = slots
+        self._helpers = helpers
         self._heard: Cache[bytes] = Cache(_HEARD_BYTES)
         self._passed: Cache[bytes] = Cache(_PASSED_BYTES)
         """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
@@ -68,10 +69,7 @@ class HearingFeed(Feed):
 
     def heard(self, segment: Segment) -> Bytes | None:
         """Its packed claims in all of the share's slots."""
-        if not (count := Slicer(segment).count(self._slots)):
-            return b""
-        squeezed = self._heard.get(segment.object) or self._passed.get(segment.object)
-        return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
+        return self._packed(segment, self._heard.get(segment.object) or self._passed.get(segment.object))
 
     async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
         """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""
@@ -103,12 +101,28 @@ class HearingFeed(Feed):
                     break
             self.is_live |= any(found.values())
             if found or overdue:
-                return found | await super().all_claims(overdue, slots)
+                return found | await self._fetch(overdue, slots)
             self._news.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(left):
                     await self._news.wait()
         return {}
+
+    async def _fetch(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
+        given = await self._helpers.ask(segments, self._slots)
+        found = {
+            number: self._packed(it, given[it.object])
+            for number, it in segments.items()
+            if it.object in given
+        }
+        return found | await super().all_claims(
+            {at: it for at, it in segments.items() if at not in found}, slots
+        )
+
+    def _packed(self, segment: Segment, squeezed: bytes | None) -> Bytes | None:
+        if not (count := Slicer(segment).count(self._slots)):
+            return b""
+        return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
 
     def _known_from(self, first: int) -> list[Segment | None]:
         known = takewhile(self._known.__contains__, range(first, first + BLOCK))
@@ -136,4 +150,4 @@ class HearingFeed(Feed):
 
 
 def _keep(cache: Cache[bytes], name: str, claims: bytes) -> None:
-    cache.put(name, claims, len(claims) + _OVERHEAD_BYTES)
+    cache.put(name, claims, len(claims) + OVERHEAD_BYTES)

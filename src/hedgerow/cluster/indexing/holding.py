@@ -11,6 +11,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import folders
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.hearing import HearingFeed
+from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.protocol import (
     Answers,
     Crowd,
@@ -42,9 +43,9 @@ logger = logging.getLogger(__name__)
 
 
 class Holding:
-    def __init__(self, peers: Peers, history: str, slots: Slots, log: Log) -> None:
+    def __init__(self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
-        self.feed = HearingFeed(log, slots)
+        self.feed = HearingFeed(log, slots, helpers)
         self.shard = Shard(self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._stop_copying)
         self.shard.delete_others()
         self._copier = Copier(peers, history, slots, self.shard, self.folder)

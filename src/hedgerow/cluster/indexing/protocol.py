@@ -24,6 +24,8 @@ Offer: TypeAlias = dict[str, list[Extent] | None]
 
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
+OVERHEAD_BYTES = 500
+"""Of keeping a segment's claims in memory."""
 
 
 class Part(NamedTuple):
@@ -34,8 +36,9 @@ class Part(NamedTuple):
 
 
 def parts(live: LiveMap) -> list[Part]:
-    """The holders in this node's zone come first."""
-    zone = live.me.zone
+    """A zone that has a whole copy asks that first. All others ask the same holders, and the rest follow in bulk."""
+    is_whole = all(live.me.zone in {live.node(id).zone for id in it.holders} for it in live.map.index)
+    zone = live.me.zone if is_whole else None
     return [
         Part(it.slots, tuple(sorted(map(live.node, it.holders), key=lambda node: node.zone != zone)))
         for it in live.map.index
@@ -95,6 +98,10 @@ class Crowd(Addressed, array_like=True, gc=False):
     """As for `Index.crowd`."""
 
 
+class Wanted(Addressed, array_like=True, gc=False):
+    segments: list[Segment]
+
+
 class Found(Struct, array_like=True, gc=False):
     """`Matches`. The details of exact ones are those of their queries."""
 
@@ -152,6 +159,7 @@ class Frequent(Method[Request, Answer]):
 ANNOUNCE = Frequent[Announcement, None]("index", "announce")
 ASK = Frequent[Questions, Answers]("index", "ask")
 CROWD = Method[Crowd, Found]("index", "crowd")
+WORK_OUT = Method[Wanted, dict[str, bytes]]("index", "work_out")
 POSITION = Method[None, int | None]("index", "position")
 """The least among the shares for which it answers."""
 HELD = Method[None, dict[Slots, int]]("index", "held")

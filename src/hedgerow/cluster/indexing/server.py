@@ -11,6 +11,7 @@ from typing import NoReturn
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import folders, protocol
+from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
 from hedgerow.cluster.indexing.protocol import Addressed, Announcement, Offer
 from hedgerow.engine.incarnation import Replaced
@@ -23,7 +24,7 @@ class ShardServer:
     def __init__(self, peers: Peers, history: str, incarnation: str, log: Log) -> None:
         self._peers, self._live = peers, peers.live
         self._history, self._incarnation = history, incarnation
-        self._log = log
+        self._log, self._helpers = log, Helpers(peers, incarnation, log)
         self._holdings = {slots: self._open(slots) for slots in self._given()}
         folders.remove(self._live.me, but=[it.folder for it in self._holdings.values()])
 
@@ -32,6 +33,7 @@ class ShardServer:
             **protocol.ASK.served_by(lambda asked: self._holding(asked).answer(asked)),
             **protocol.CROWD.served_by(lambda asked: self._holding(asked).crowd(asked)),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).shard.rebuild()),
+            **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(self._position),
             **protocol.HELD.served_by(self._held),
             **protocol.OFFER.served_by(self._offer),
@@ -59,7 +61,7 @@ class ShardServer:
         return self._live.map.index_shares(self._live.me.id)
 
     def _open(self, slots: Slots) -> Holding:
-        return Holding(self._peers, self._history, slots, self._log)
+        return Holding(self._peers, self._history, slots, self._log, self._helpers)
 
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:

@@ -1,0 +1,80 @@
+"""Every holder helps one that must read much of the log. See `journal/index-shares.md`.
+
+A segment's claims are worked out from all of its ids, however few slots are wanted. So one machine alone would read and
+hash every id of the store, and each new holder of the share would do so again.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, WORK_OUT, Wanted, words_producer
+from hedgerow.cluster.settings.config import Node
+from hedgerow.engine.incarnation import Replaced
+from hedgerow.errors import Unavailable
+from hedgerow.format.claims import squeeze
+from hedgerow.format.segment import Segment
+from hedgerow.index.feed import Feed, Log
+from hedgerow.index.slots import Slots
+from hedgerow.util.tasks import Cache, map_limited
+
+_LIST_SEGMENTS = 8
+_WAIT_SECONDS = 2
+_KEPT_BYTES = 32 << 20
+"""For the share's other new holders, which ask the same machine about the same segments."""
+
+
+class Helpers:
+    def __init__(self, peers: Peers, incarnation: str, log: Log) -> None:
+        self._peers, self._incarnation = peers, incarnation
+        self._feed = Feed(log)
+        self._kept: Cache[bytes] = Cache(_KEPT_BYTES)
+
+    async def ask(self, segments: Mapping[int, Segment], slots: Slots) -> dict[str, bytes]:
+        """By object, the squeezed claims of as many as the others could read."""
+        found: dict[str, bytes] = {}
+        if len(segments) <= _LIST_SEGMENTS:
+            return found
+        peers = self._peers
+        nodes = [it for it in peers.live.nodes.values() if it.index and not peers.is_suspect(it, "index")]
+        nodes = [it for it in nodes if not peers.is_avoided(it, "index")]
+
+        async def ask(node: Node, wanted: Wanted) -> None:
+            try:
+                async with asyncio.timeout(_WAIT_SECONDS):
+                    found.update(await WORK_OUT.call(peers, node, wanted))
+            except (Unavailable, TimeoutError):
+                peers.avoid(node, "index")
+
+        if len(nodes) > 1:
+            await asyncio.gather(
+                *(
+                    ask(
+                        nodes[turn % len(nodes)],
+                        Wanted(self._incarnation, slots, [segments[it] for it in numbers]),
+                    )
+                    for turn, numbers in groupby(segments, lambda number: number // _LIST_SEGMENTS)
+                )
+            )
+        return found
+
+    async def answer(self, wanted: Wanted) -> dict[str, bytes]:
+        if wanted.incarnation != self._incarnation:
+            raise Replaced
+        found, slots = {}, wanted.slots
+
+        async def work_out(segment: Segment) -> tuple[bytes, int]:
+            squeezed = squeeze(words_producer(segment), await self._feed.claims(segment, slots), slots)
+            return squeezed, len(squeezed) + OVERHEAD_BYTES
+
+        async def add(segment: Segment) -> None:
+            with suppress(Unavailable):
+                found[segment.object] = await self._kept.load(
+                    (segment.object, slots), partial(work_out, segment)
+                )
+
+        await map_limited(add, wanted.segments)
+        return found
