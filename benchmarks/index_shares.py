@@ -99,6 +99,8 @@ def main(parent, nodes, marked, rows, batch_rows, seconds):
             pause(cluster, store, ref)
         finally:
             run("cluster", "down", folder)
+            for log in folder.glob("*.log"):
+                print(log.read_text(), file=sys.stderr)
 
 
 if __name__ == "__main__":

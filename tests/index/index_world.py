@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from world import SimulatedLoop
 
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders
-from hedgerow.cluster.indexing.copying import home_handlers
+from hedgerow.cluster.indexing.home import home_handlers
 from hedgerow.cluster.indexing.protocol import Questions
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.map import shares
@@ -66,6 +66,7 @@ class Network:
         layout = Layout.of(1, 0, 1, names, [names])
         map = Map(1, tuple(Machine(it, it, it, 1, it[0]) for it in names), True, (), (), (layout,))
         self.stored = MemorySource(replace(map, index=shares.planned(map, shares.Fitness())))
+        self.cluster = SimpleNamespace(nodes=[], memory_gb_per_core=4)
         self.log, self.packed, self.cells = [], {}, []
         self.machines, self.servers, self.following, self.delays, self.saved = {}, {}, {}, {}, {}
         self.sent, self.fetches, self.loss, self.slowest = Counter(), 0, 0.0, 0.0
@@ -142,9 +143,7 @@ class Network:
         if node.name not in (self.machines if role == "home" else self.servers):
             raise Unavailable("it is down")
         if role == "home":
-            return SimpleNamespace(
-                handlers=partial(home_handlers, SimpleNamespace(nodes=[]), self.node(node.name))
-            )
+            return SimpleNamespace(handlers=partial(home_handlers, self.cluster, self.node(node.name)))
         return self.servers[node.name]
 
     async def call(self, node, role, method, body):

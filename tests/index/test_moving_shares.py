@@ -90,8 +90,9 @@ def test_a_share_whose_holders_all_die_is_made_again_from_the_log(simulate):
             network.kill(name)
         with pytest.raises(Unavailable):
             await network.write(front, list(range(100)))
-        network.patience = 12
+        network.patience, network.fetches = 12, 0
         await network.work([front])
+        assert network.sent["work_out"] and network.fetches < 1.5 * len(network.log)  # Not once for each.
 
     simulate(story, zones=[1] * 7)
 
@@ -121,6 +122,21 @@ def test_an_index_that_stops_on_a_living_machine_gets_a_stand_in(simulate):
         assert network.map.index[0].holders == ("a0", "b0", "c0", "d0")
 
     simulate(story, zones=[1] * 4)
+
+
+def test_a_large_cluster_has_more_than_five_shares_only_once_memory_is_short(simulate):
+    async def story(network):
+        _, front = await begin(network)
+        for start in range(0, 20_000, 2000):
+            await network.write(front, list(range(start, start + 2000)))
+        await asyncio.sleep(60)
+        assert len(network.map.index) == 5
+        network.cluster.memory_gb_per_core = 1e-6
+        await asyncio.sleep(70)
+        assert len(loads(network)) == 18
+        await network.work([front], 2)
+
+    simulate(story, zones=(6, 6, 6))
 
 
 async def storm(network):

@@ -10,7 +10,8 @@ import pytest
 from test_shard import ModelLog, injure, settled
 
 from hedgerow.cluster.indexing import copying, folders
-from hedgerow.cluster.indexing.copying import Copier, home_handlers
+from hedgerow.cluster.indexing.copying import Copier
+from hedgerow.cluster.indexing.home import home_handlers
 from hedgerow.cluster.indexing.protocol import OFFER, READ
 from hedgerow.cluster.map.record import Share
 from hedgerow.cluster.map.shares import divided
@@ -47,7 +48,7 @@ class Zone:
             live = SimpleNamespace(
                 map=SimpleNamespace(index=self.index, next_index=()), me=node, node=self.node
             )
-            peers = SimpleNamespace(live=live, call=self.call)
+            peers = SimpleNamespace(live=live, call=self.call, is_suspect=lambda *_: False)
             self.copiers[node.name] = Copier(peers, its_history, share.slots, shard, folder)
             await shard.advance()
 
@@ -78,7 +79,7 @@ def zone(tmp_path, monkeypatch):
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 500)
     monkeypatch.setattr(copying, "_LEAST_SEGMENTS", 20)
     monkeypatch.setattr(copying, "_PAUSE_SECONDS", 0)
-    monkeypatch.setattr(copying, "_PART_BYTES", 2000)
+    monkeypatch.setattr(copying.protocol, "PART_BYTES", 2000)
     monkeypatch.setattr(os, "fsync", lambda _: None)
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
     zone = Zone(tmp_path, ModelLog(0))

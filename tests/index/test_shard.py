@@ -3,7 +3,6 @@
 import asyncio
 import os
 import random
-from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy as np
@@ -309,15 +308,6 @@ def test_a_shard_reads_only_the_slots_that_it_gains(tmp_path, small):
         {0xF00},
         set(),
     ]
-
-
-def test_a_machine_takes_an_even_share_and_moves_no_other_slot():
-    for before, after in pairwise(map(slots.deal, range(1, SLOTS + 1))):
-        assert after[:-1] == [share & ~after[-1] for share in before]
-        assert sum(after) == slots.ALL
-        counts = [share.bit_count() for share in after]
-        assert sum(counts) == SLOTS
-        assert max(counts) - min(counts) <= 1
 
 
 def test_overlapping_files_give_each_claim_once(tmp_path):

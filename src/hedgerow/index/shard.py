@@ -84,9 +84,6 @@ class Shard(Index):
         self._is_checkpointed = checkpointed
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
-        self._spare: set[Path] = set()
-        """Runs that it no longer needs, but that have slots which another machine may want to copy."""
-        self._keeps_spares = True
         self._wanted = 0
         self._retry_lost_at = 0.0
         self._freed: set[int] = set()
@@ -173,7 +170,7 @@ class Shard(Index):
         for path in self._files():
             self._unlink(path)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
-        self._spare, self._unions = set(), Unions(self._slots, self._is_lasting)
+        self._unions = Unions(self._slots, self._is_lasting)
         self._on_rebuild()
 
     async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
@@ -205,15 +202,8 @@ class Shard(Index):
 
     async def adopt(self, extent: Extent, copy: Path) -> None:
         """Take in a copy of a run that another shard has offered."""
-        self._spare.discard(copy.rename(self._folder / extent.name()))
+        copy.rename(self._folder / extent.name())
         await self._adopt_files()
-
-    def delete_others(self) -> None:
-        """Delete the runs that are of use to other slots only, and keep none from now on."""
-        for path in self._files():
-            if path in self._spare or not Extent.of(path.name).slots & self._slots:
-                self._unlink(path)
-        self._spare, self._keeps_spares = set(), False
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
@@ -476,7 +466,7 @@ class Shard(Index):
 
     def _open_files(self) -> list[Run]:
         opened = []
-        for path in self._files() - self._runs.keys() - self._spare:
+        for path in self._files() - self._runs.keys():
             try:
                 if Extent.of(path.name).slots & self._slots:
                     opened.append(Run(path))
@@ -505,10 +495,7 @@ class Shard(Index):
         if self._is_checkpointed and self._witness.lacks(opened):
             self._start(self._vouch)
         for each in useless:
-            if self._keeps_spares and each.slots & ~self._slots:
-                self._spare.add(each.path)
-            else:
-                self._unlink(each.path)  # That is quick while the file is open.
+            self._unlink(each.path)  # That is quick while the file is open.
 
     def _arrange(self, *new: Memtable) -> None:
         tables = [piece for piece in self._cover.pieces if isinstance(piece, Memtable)]

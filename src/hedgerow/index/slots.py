@@ -1,4 +1,4 @@
-"""Sets of slots, and how a zone's machines share them."""
+"""Sets of slots."""
 
 from collections.abc import Iterable
 from functools import lru_cache
@@ -29,17 +29,3 @@ def divide(slots: Slots, sets: Iterable[Slots]) -> list[Slots]:
     for each in set(sets):
         groups = [part for group in groups for part in (group & each, group & ~each) if part]
     return sorted(groups)
-
-
-def deal(machines: int) -> list[Slots]:
-    """Even shares. Each machine in turn takes its own from those before it, so one more moves no other slot."""
-    shares = [ALL]
-    for count in range(2, machines + 1):
-        taken = 0
-        for _ in range(SLOTS // count):
-            giver = max(range(len(shares)), key=lambda at: shares[at].bit_count())
-            highest = 1 << shares[giver].bit_length() - 1
-            shares[giver] ^= highest
-            taken |= highest
-        shares.append(taken)
-    return shares[:machines]

@@ -165,7 +165,7 @@ def test_a_list_of_hosts_gives_the_journal_its_own_machine_in_a_large_zone(tmp_p
         (5, 5, [], [0, 1, 2]),
         (6, 3, [], list(range(6))),
         (15, 3, [], list(range(15))),
-        (60, 3, [], list(range(3, 60))),
+        (60, 3, [], list(range(3, 18))),
         (6, 3, [5], [3, 4, 5]),
         (3, 3, [0, 1, 2], [0, 1, 2]),
     ],

@@ -60,14 +60,15 @@ class Peers:
         return LiveMap(self._cluster, self._me, source.map, source)
 
     def follow(self, live: LiveMap) -> None:
-        """Hang up on each machine that this map retires, or gives another address."""
+        """Hang up on each machine that this map retires, or gives another address, and on an index that ends."""
         self.live = live
         live.on_change.append(self._hang_up)
 
     def _hang_up(self, _: Map) -> None:
         for key in list(self._links):
             id, host, port = key[:3]
-            if not ((node := self.live.nodes.get(id)) and node.host == host and port in node.ports.values()):
+            is_there = (node := self.live.nodes.get(id)) and node.host == host and port in node.ports.values()
+            if not (node and is_there and (node.index or port != node.ports["index"])):
                 spawn((link := self._links.pop(key)).close())
                 self._once_suspect[id] -= {link}
 
@@ -145,6 +146,8 @@ class Peers:
         key = node.id, node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
+            if role == "index" and not self.live.nodes.get(node.id, node).index:
+                raise Unavailable(f"{node.name} holds no index")  # Its link would be suspect for ever.
             link = self._links[key] = Link(node, role, self._secret + node.serial, self._tls)
             link.on_suspicion = partial(self._announce, link, node, role)
         return link

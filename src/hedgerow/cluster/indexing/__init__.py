@@ -1,8 +1,8 @@
 """The index in a cluster. Its slots are divided into shares, and the map gives each share three holders.
 
 in a front    client -> division -> batches -> holders
-in `index`    server -> holding -> hearing, copying, folders
-in `home`     warden, which changes the map by the rules of `map.shares`
+in `index`    server -> holding -> hearing, helping, copying, folders
+in `home`     home; warden, which changes the map by the rules of `map.shares`
 """
 
 from hedgerow.cluster.indexing.client import ClusterIndex

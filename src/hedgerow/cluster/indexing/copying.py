@@ -3,17 +3,15 @@
 import asyncio
 import logging
 import os
-from collections.abc import Mapping
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.indexing.protocol import IS_MARKED, OFFER, READ, Offer
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.indexing import protocol
+from hedgerow.cluster.indexing.protocol import OFFER, READ, Offer
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.index import histories
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
@@ -25,7 +23,6 @@ _OFFER_SECONDS = 2
 _ROUNDS = 3
 """A run may be merged away while it is copied, and the other nodes may be starting too."""
 _PAUSE_SECONDS = 0.5
-_PART_BYTES = 2 << 20
 _STEP_PARTS = 8
 """This many are read at once, while those before are written."""
 
@@ -66,7 +63,8 @@ class Copier:
     def _others(self) -> list[Node]:
         live = self._peers.live
         shares = [it for it in (*live.map.index, *live.map.next_index) if it.slots & self._slots]
-        return [*{live.node(id): None for it in shares for id in it.holders if id != live.me.id}]
+        nodes = {live.node(id): None for it in shares for id in it.holders if id != live.me.id}
+        return [node for node in nodes if not self._peers.is_suspect(node, "index")]
 
     async def _ask(self, node: Node) -> Offer:
         with suppress(Unavailable, TimeoutError):
@@ -78,7 +76,7 @@ class Copier:
         """A run's own checksums show whether it came whole. Each step is synced, so others' fsyncs never wait long."""
 
         async def read(part: int) -> bytes:
-            return await READ.call(self._peers, node, (folder, extent, part * _PART_BYTES))
+            return await READ.call(self._peers, node, (folder, extent, part * protocol.PART_BYTES))
 
         def write(parts: list[bytes]) -> None:
             file.writelines(parts)
@@ -94,22 +92,3 @@ class Copier:
                     parts = await next(steps)
                 finally:
                     await writing
-
-
-def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:
-    async def is_marked(_: None) -> bool:
-        return any(it.index for it in cluster.nodes if it.name == me.name)
-
-    async def read_part(request: tuple[str, Extent, int]) -> bytes:
-        folder, extent, offset = request
-
-        def read() -> bytes:
-            with Path(me.data, "index", folder, extent.name()).open("rb") as file:
-                return os.pread(file.fileno(), _PART_BYTES, offset)
-
-        with suppress(OSError):
-            if histories.NAME.fullmatch(folder):
-                return await asyncio.to_thread(read)
-        raise Unavailable("it no longer has that file")
-
-    return READ.served_by(read_part) | IS_MARKED.served_by(is_marked)

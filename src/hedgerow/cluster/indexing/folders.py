@@ -1,6 +1,7 @@
 """A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
@@ -29,6 +30,18 @@ def prepare(me: Node, history: str, slots: Slots) -> Path:
                     with suppress(OSError):
                         (folder / path.name).hardlink_to(path)
     return folder
+
+
+def sizes(me: Node) -> Counter[Slots]:
+    """The bytes of each share. A run may have other slots too, which are never read."""
+    found = Counter[Slots]()
+    for folder in _folders(me):
+        slots = int(folder.name[_HALF:], 16)
+        for path in own_files.files(folder, run.NAME):
+            with suppress(FileNotFoundError):
+                if (its := Extent.of(path.name).slots) & slots:
+                    found[slots] += path.stat().st_size * (its & slots).bit_count() // its.bit_count()
+    return found
 
 
 def remove(me: Node, but: Collection[Path] = ()) -> None:

@@ -5,10 +5,10 @@ hash every id of the store, and each new holder of the share would do so again.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
-from itertools import groupby
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, WORK_OUT, Wanted, words_producer
@@ -21,7 +21,8 @@ from hedgerow.index.feed import Feed, Log
 from hedgerow.index.slots import Slots
 from hedgerow.util.tasks import Cache, map_limited
 
-_LIST_SEGMENTS = 8
+_OWN_SEGMENTS = 8
+"""A holder reads so few by itself."""
 _WAIT_SECONDS = 2
 _KEPT_BYTES = 32 << 20
 """For the share's other new holders, which ask the same machine about the same segments."""
@@ -36,7 +37,7 @@ class Helpers:
     async def ask(self, segments: Mapping[int, Segment], slots: Slots) -> dict[str, bytes]:
         """By object, the squeezed claims of as many as the others could read."""
         found: dict[str, bytes] = {}
-        if len(segments) <= _LIST_SEGMENTS:
+        if len(segments) <= _OWN_SEGMENTS:
             return found
         peers = self._peers
         nodes = [it for it in peers.live.nodes.values() if it.index and not peers.is_suspect(it, "index")]
@@ -49,16 +50,10 @@ class Helpers:
             except (Unavailable, TimeoutError):
                 peers.avoid(node, "index")
 
-        if len(nodes) > 1:
-            await asyncio.gather(
-                *(
-                    ask(
-                        nodes[turn % len(nodes)],
-                        Wanted(self._incarnation, slots, [segments[it] for it in numbers]),
-                    )
-                    for turn, numbers in groupby(segments, lambda number: number // _LIST_SEGMENTS)
-                )
-            )
+        lists = defaultdict[Node, list[Segment]](list)
+        for number, segment in segments.items() if len(nodes) > 1 else ():
+            lists[nodes[number % len(nodes)]].append(segment)
+        await asyncio.gather(*(ask(node, Wanted(self._incarnation, slots, it)) for node, it in lists.items()))
         return found
 
     async def answer(self, wanted: Wanted) -> dict[str, bytes]:

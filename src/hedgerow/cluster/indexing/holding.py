@@ -47,7 +47,6 @@ class Holding:
         self.folder = folders.prepare(peers.live.me, history, slots)
         self.feed = HearingFeed(log, slots, helpers)
         self.shard = Shard(self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._stop_copying)
-        self.shard.delete_others()
         self._copier = Copier(peers, history, slots, self.shard, self.folder)
         self._furthest = 0
         self._may_copy = True

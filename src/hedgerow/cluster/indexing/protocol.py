@@ -24,6 +24,8 @@ Offer: TypeAlias = dict[str, list[Extent] | None]
 
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
+PART_BYTES = 2 << 20
+"""Of a run, in one read."""
 OVERHEAD_BYTES = 500
 """Of keeping a segment's claims in memory."""
 
@@ -166,6 +168,8 @@ HELD = Method[None, dict[Slots, int]]("index", "held")
 """The position in each share, those that it is still making included."""
 IS_MARKED = Method[None, bool]("home", "is_marked")
 """Whether the node's own cluster file gives it `index = true`."""
+CRAMPED = Method[None, list[Slots]]("home", "cramped")
+"""Those of its shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")
 OFFER = Method[str, Offer]("index", "offer")
 READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")

@@ -18,6 +18,7 @@ from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Log
 from hedgerow.index.slots import Slots
+from hedgerow.util.tasks import spawn
 
 
 class ShardServer:
@@ -44,18 +45,27 @@ class ShardServer:
 
     async def follow(self) -> NoReturn:
         """Follow the map, and the log in each share."""
-        following: dict[Slots, asyncio.Task[None]] = {}
+        followed: set[Slots] = set()
         async with asyncio.TaskGroup() as group:
             while True:
-                version, given = self._live.map.version, self._given()
-                for slots in given - following.keys():
-                    self._holdings[slots] = self._holdings.get(slots) or self._open(slots)
-                    following[slots] = group.create_task(self._holdings[slots].follow())
-                for slots in following.keys() - given:
-                    (task := following.pop(slots)).cancel()
-                    await asyncio.wait([task])
-                    await self._holdings.pop(slots).drop()
-                await self._live.newer(version)
+                for slots in (self._given() | self._holdings.keys()) - followed:
+                    followed.add(slots)
+                    group.create_task(self._follow_share(slots))
+                await self._live.newer(self._live.map.version)
+
+    async def _follow_share(self, slots: Slots) -> NoReturn:
+        async def act(is_given: bool) -> None:
+            if is_given:
+                self._holdings[slots] = self._holdings.get(slots) or self._open(slots)
+                await self._holdings[slots].follow()
+            elif slots in self._holdings:
+                dropping = spawn(self._holdings.pop(slots).drop())
+                try:
+                    await asyncio.shield(dropping)
+                finally:
+                    await dropping  # Before the share is taken again, into the same folder.
+
+        await self._live.run_with(lambda: slots in self._given(), act)
 
     def _given(self) -> set[Slots]:
         return self._live.map.index_shares(self._live.me.id)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing.protocol import HELD, IS_MARKED
+from hedgerow.cluster.indexing.protocol import CRAMPED, HELD, IS_MARKED
 from hedgerow.cluster.map import changes, shares
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
@@ -22,6 +22,7 @@ _SILENT_ROUNDS = 5
 _STUCK_ROUNDS = 30
 """For an index that gets nowhere on a machine that answers. Its process may be starting."""
 _STEADY_ROUNDS = 60
+_SIZING_ROUNDS = 60
 _LAG_ROUNDS = 3
 """A holder is whole if it has what the log had this long ago."""
 _START_SECONDS = 20
@@ -34,6 +35,7 @@ logger = logging.getLogger(__name__)
 class _Watched:
     is_marked: bool | None = None
     positions: dict[Slots, int] = field(default_factory=dict)
+    cramped: list[Slots] = field(default_factory=list)
     silent_rounds: int = 0
     stuck_rounds: int = 0
     steady_rounds: int = _STEADY_ROUNDS
@@ -53,6 +55,7 @@ class Warden:
         self._logged = logged
         self._ends: deque[int] = deque(maxlen=_LAG_ROUNDS)
         self._watched: dict[str, _Watched] = {}
+        self._rounds = 0
 
     async def run(self) -> NoReturn:
         now = asyncio.get_running_loop().time
@@ -69,18 +72,20 @@ class Warden:
 
     async def _step(self, is_starting: bool) -> None:
         self._ends.append(await self._logged())
+        self._rounds += 1
         nodes = self._live.nodes
         watched = self._watched = {id: self._watched.get(id) or _Watched() for id in nodes}
         await asyncio.gather(*(self._watch(nodes[id], it) for id, it in watched.items()))
         unheard = [it for it in watched.values() if it.is_marked is None]
         if nodes.keys() != self._live.nodes.keys() or any(is_starting or not it.is_absent for it in unheard):
             return
+        old = self._live.map
         fitness = shares.Fitness(
             {id for id, it in watched.items() if it.is_marked},
             {id for id, it in watched.items() if it.is_absent},
             {id for id, it in watched.items() if it.steady_rounds < _STEADY_ROUNDS},
+            any(share.slots in watched[id].cramped for share in old.index for id in share.holders),
         )
-        old = self._live.map
         new = shares.stepped(
             old, fitness, lambda id, slots: watched[id].positions.get(slots, -1) >= self._ends[0]
         )
@@ -95,6 +100,8 @@ class Warden:
                 it.is_marked, it.silent_rounds = await IS_MARKED.call(self._peers, node, None), 0
                 if node.index:
                     it.positions = await HELD.call(self._peers, node, None)
+                    if not self._rounds % _SIZING_ROUNDS:
+                        it.cramped = await CRAMPED.call(self._peers, node, None)
         # One that is still copying shows no position until it has every slot.
         owed = [share.slots for share in self._live.map.index if node.id in share.holders]
         is_stuck = (node.index and not it.positions) or any(

@@ -4,7 +4,7 @@ from hedgerow.cluster.map.record import Layout, Map
 
 
 def survives(map: Map, has_bucket: bool = False) -> str:
-    """The failures that lose nothing and stop nothing once any move has ended, and what that takes."""
+    """The failures that lose nothing once any move has ended, and what that takes."""
     staying = [it for it in map.machines if it.state in ("active", "dead")]
     zones, f = len({it.zone for it in staying if it.storage}), map.layout.f
     if not f:

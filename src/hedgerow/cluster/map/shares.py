@@ -11,16 +11,18 @@ Shares: TypeAlias = tuple[Share, ...]
 
 COPIES = 3
 INDEX_SLOTS = 32
+_USUAL_SHARES = 5
+"""Every write calls all holders, so there are more only where memory is short."""
 
 
 class Fitness(NamedTuple):
-    """Sets of machines' ids."""
-
     marked: Collection[str] = ()
-    """Their cluster files ask for the index."""
+    """The ids of the machines whose cluster files ask for the index."""
     absent: Collection[str] = ()
     unsteady: Collection[str] = ()
     """They are absent, or lately were."""
+    is_cramped: bool = False
+    """Whether a share has outgrown its part of a holder's memory."""
 
 
 def planned(map: Map, fitness: Fitness) -> Shares:
@@ -31,7 +33,7 @@ def planned(map: Map, fitness: Fitness) -> Shares:
     steady = [id for id in zones if id not in fitness.unsteady]
     # A new division takes longer than one copy does, so it waits until every holder is well.
     is_ailing = any(id in fitness.unsteady for share in map.index for id in share.holders)
-    count = len(map.index) if is_ailing else _count(fit, fitness.marked)
+    count = len(map.index) if is_ailing else _count(map, fit, fitness)
     plan: dict[int, list[str]] = {slots: [] for slots in divided(count)}
     loads = Counter[str]()
 
@@ -93,9 +95,8 @@ def divided(count: int) -> list[int]:
     return [(1 << stop) - (1 << start) for start, stop in pairwise(edges)]
 
 
-def _count(fit: Sequence[Machine], marked: Collection[str]) -> int:
-    if zones := Counter(it.zone for it in fit if it.id in marked):
-        count = max(zones.total() // COPIES, *zones.values())
-    else:
-        count = len(fit) // min(len({it.zone for it in fit}), COPIES)
-    return min(count, INDEX_SLOTS)
+def _count(map: Map, fit: Sequence[Machine], fitness: Fitness) -> int:
+    if zones := Counter(it.zone for it in fit if it.id in fitness.marked):
+        return min(max(zones.total() // COPIES, *zones.values()), INDEX_SLOTS)
+    wanted = max(_USUAL_SHARES, len(map.index) * (2 if fitness.is_cramped else 1), len(map.next_index))
+    return min(wanted, len(fit) // min(len({it.zone for it in fit}), COPIES), INDEX_SLOTS)

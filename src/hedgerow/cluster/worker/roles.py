@@ -20,8 +20,8 @@ from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
-from hedgerow.cluster.indexing.copying import home_handlers
 from hedgerow.cluster.indexing.folders import remove_when_unused
+from hedgerow.cluster.indexing.home import home_handlers
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
