@@ -12,7 +12,7 @@ import click
 from hedgerow.api.hosts import DEFAULT_PORT
 from hedgerow.cli.interrupts import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
-from hedgerow.cluster.map.changes import WeakerPromise
+from hedgerow.cluster.map.changes import WeakerPromise, coded_from_the_start
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.node import operator
@@ -97,7 +97,7 @@ def init(
     click.echo(f"  hedgerow node {folder / setup.CLUSTER_FILE} HOST")
     click.echo(f"Clients use {setup.client_url(made.nodes)}")
     click.echo(f"with the token in {secrets.admin_token_path} and the certificate {secrets.ca_path}")
-    click.echo(survives(first_map(made)))
+    click.echo(survives(coded_from_the_start(first_map(made))))
 
 
 @cluster.command()

@@ -37,6 +37,8 @@ _UNFINISHED = "unfinished.json"
 async def operating(folder: Path, say: Callable[[str], None], waits: bool) -> AsyncIterator["Machines"]:
     local = Local(folder.resolve())
     async with connected(local.cluster) as (peers, refs, supervisors):
+        if not any(await supervisors.statuses(list(peers.live.nodes.values()))):
+            raise Unavailable("no node of the cluster answers")
         await retry(peers.live.fresh, _PAUSES[:2], Unavailable)
         yield Machines(local, peers.live, refs, Survey(local.cluster, peers, supervisors), say, waits)
 

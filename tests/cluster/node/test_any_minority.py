@@ -8,7 +8,9 @@ from operator_rig import eventually
 from refs_rig import with_rig
 
 from hedgerow.cli import main
-from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.map.changes import coded_from_the_start
+from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.record import SLOTS
 from hedgerow.cluster.settings import config
 
 
@@ -18,18 +20,20 @@ def init(folder, machines, *options):
     return config.load(folder / "cluster.toml"), said
 
 
-@pytest.mark.parametrize("machines, copies", [(3, 3), (6, 3), (7, 4), (8, 4), (9, 5), (15, 8), (16, 8)])
-def test_no_minority_has_every_copy_or_most_members(tmp_path, machines, copies):
+@pytest.mark.parametrize("machines", [3, 4, 6, 7, 8, 9, 15, 16])
+def test_no_minority_has_the_only_data_or_most_votes(tmp_path, machines):
     cluster, said = init(tmp_path, machines)
-    minority, placement = (machines - 1) // 2, Placement(cluster)
-    assert f"any {minority} of" in said and f"{copies} copies" in said and "not covered" not in said
-    assert placement.majority > minority and len(cluster.members()) > 2 * minority
-    assert {len({placement.nodes[at].zone for at in owners}) for owners in placement.owner_table} == {copies}
+    minority, map = (machines - 1) // 2, coded_from_the_start(first_map(cluster))
+    assert f"any {minority} of its {machines} storage nodes" in said and "not covered" not in said
+    assert ("3 copies" if machines < 5 else "2 times") in said
+    assert map.f == minority and len(map.voters) > 2 * minority
+    zones, k = map.zones(), map.layout.k
+    assert min(len({zones[id] for id in map.layout.owners(slot, k)}) for slot in range(SLOTS)) >= k + minority
 
 
 def test_fewer_zones_are_said_not_to_cover_a_minority(tmp_path):
     _, said = init(tmp_path, 7, "--zones", "5")
-    assert "3 copies" in said and "A minority is not covered: 3 of its 7 nodes" in said
+    assert "2 times" in said and "A minority is not covered: 3 of its 7 nodes" in said
 
 
 def test_seven_lose_three(site):

@@ -11,6 +11,7 @@ from refs_rig import group_members, with_rig
 from xxhash import xxh3_64_hexdigest
 
 from hedgerow import InvalidInput
+from hedgerow.cluster import local
 from hedgerow.cluster.node.migration.last_file import require_unchanged
 from hedgerow.cluster.settings import config
 
@@ -33,6 +34,15 @@ def test_the_only_copies_and_the_only_journal_stay_in_use_whatever_the_file_says
     os.kill(before := site.pid("a", "front"), signal.SIGKILL)
     eventually(lambda: before not in group_members(site.pid("a")))
     assert site.connect("a").snapshot("main").digest() == digest
+
+    site.stop("ab")
+    site.edit("a", storage=False)
+    (arbiter := site.folder / "a/arbiter/1").mkdir(parents=True)
+    local.up(site.folder)
+    assert site.connect().snapshot("main").digest() == digest
+    assert site.connect().check().findings == []
+    assert not (site.folder / "b/journal").exists()
+    eventually(lambda: not arbiter.parent.exists())
 
 
 def test_a_machine_that_is_only_written_into_the_file_takes_no_part(site):

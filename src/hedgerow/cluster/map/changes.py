@@ -23,20 +23,19 @@ class WeakerPromise(InvalidInput):
     """The change needs an operator's consent."""
 
 
-def founded(first: Map, origin: str) -> Map:
-    return replace(first, version=1, origin=origin)
-
-
 def coded_from_the_start(first: Map) -> Map:
     """For a cluster that has no objects yet, and so nothing to move."""
+    if is_in_shape(first) or len(first.layouts) > 1:
+        return first
     moving = reshaped(first)
     return replace(moving, version=first.version, layouts=(replace(moving.layout, since=1),))
 
 
 def is_in_shape(map: Map) -> bool:
     """False if `reshaped` would part zones or change the code, as it may for a cluster of 0.6.0."""
-    machines = _parted(map, map.machines)
-    return machines == map.machines and _code(map, machines) == (map.layout.f, map.layout.k)
+    f, k = _code(map, machines := _parted(map, map.machines))
+    # Two machines would double their disk, and still survive nothing.
+    return not f or (machines, f, k) == (map.machines, map.layout.f, map.layout.k)
 
 
 def invited(map: Map, new: Sequence[Machine]) -> Map:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Layout, Map
 from hedgerow.errors import Unavailable
+from hedgerow.format.records import STORE
 from hedgerow.storage.refs import MAP, Entry, Refs
 
 
@@ -41,12 +42,16 @@ class StoredMap:
         Refs that go back in time take no object back with them, so the map that placed the objects stays in force.
         """
         while True:
-            (entry,) = await self._refs.get(MAP)
+            entry, store = await self._refs.get(MAP, STORE)
             if entry and (
                 (old := Map.decode(entry.value)).origin != known.origin or old.version >= known.version
             ):
                 return
-            await self._write(known if known.origin else changes.founded(known, os.urandom(8).hex()), entry)
+            new = known
+            if not known.origin:  # No process founds a store before there is a map.
+                new = replace(known, version=1, origin=os.urandom(8).hex())
+                new = new if store else changes.coded_from_the_start(new)
+            await self._write(new, entry)
 
     async def _write(self, new: Map, over: Entry | None) -> bool:
         before, after = _cells(Map.decode(over.value)) if over else {}, _cells(new)

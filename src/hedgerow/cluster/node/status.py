@@ -28,6 +28,7 @@ from hedgerow.errors import Unavailable
 T = TypeVar("T")
 
 _TIMEOUT_SECONDS = 8
+_VOTING_SECONDS = 0.5
 _INDEX_LAG_SECONDS = 2
 _INDEX_POLL_SECONDS = 0.1
 
@@ -137,9 +138,25 @@ class Survey:
             late = [node for node, is_well in answers if not is_well] or joining
             said.append(f"Waiting for {', '.join(node.name for node in late)} to start.")
         if len(current.layouts) > 1:
-            said.append("Moving data.")
-            said.append(f"It is covered against {current.f} now, and {current.layout.f} after the move.")
+            said.append(f"Moving data: {await self._share_moved(current)}.")
+            now, after = current.f, current.layout.f
+            said.append(
+                f"With all up, it survives {now} failure{'s' * (now != 1)} now, and {after} after the move."
+            )
+            if (voting := await _answer(refs.voting, _VOTING_SECONDS)) and voting.waiting_for:
+                said.append(f"The journal is waiting for {voting.waiting_for}.")
         return " ".join(said)
+
+    async def _share_moved(self, current: Map) -> str:
+        nodes = [self._peers.live.node(id) for id in current.zones()]
+        answers = await asyncio.gather(*map(self._copies, nodes))
+        heard = [it for it in answers if it]
+        left = sum(it.to_move if it.version >= current.layout.since else it.objects for it in heard)
+        said = f"{max(1 - left / max(sum(it.objects for it in heard), 1), 0):.0%} done"
+        if stuck := sum(it.stuck for it in heard):
+            silent = ", ".join(node.name for node, it in zip(nodes, answers, strict=True) if not it)
+            said += f", but {stuck:,} objects cannot be read" + f" without {silent}" * bool(silent)
+        return said
 
     async def is_up(self, node: Node) -> bool:
         """A busy one may miss the first call."""
@@ -299,9 +316,9 @@ def _is_harmed(reports: list[NodeReport]) -> bool:
     return any((it.beyond_repair or 0) > (it.only_in_history or 0) for it in reports)
 
 
-async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:
+async def _answer(question: Callable[[], Awaitable[T]], seconds: float = 0) -> T | None:
     try:
-        async with asyncio.timeout(_TIMEOUT_SECONDS):
+        async with asyncio.timeout(seconds or _TIMEOUT_SECONDS):
             with suppress(Disconnected):
                 return await question()
             return await question()

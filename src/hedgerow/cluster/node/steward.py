@@ -107,6 +107,8 @@ class Steward:
                 if it.id not in self._said:
                     self._said.add(it.id)
                     logger.warning("%s is dead, and must be replaced: %s", it.name, reason)
+        if not changes.is_in_shape(map) and well.issuperset(self._live.nodes):
+            return changes.reshaped(map), "the objects of an earlier release are being coded and spread anew"
         return None
 
 
