@@ -15,7 +15,7 @@ def test_the_two_serve_again(site, restarted):
     site.connect().create_branch("main").import_rows({key: it[:1] for key, it in rows.items()})
     site.lose("c")
     access = {"url": f"hedgerow://127.0.0.1:{site.entries['a']['port']}", "token": site.token}
-    eventually(lambda: shown(access), lambda text: "can restart without the member of zone3." in text)
+    eventually(lambda: shown(access), lambda text: "can restart without c." in text)
     site.connect("ab").branch("main").import_rows({key: it[1:] for key, it in rows.items()})
 
     site.stop(restarted, signal.SIGKILL)
