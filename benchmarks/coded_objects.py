@@ -82,7 +82,7 @@ def measure(folder: Path) -> dict[str, Any]:
     stored, cpu, took = ((b - a) / len(ids) / CLIP_BYTES for a, b in zip(before, spent(), strict=True))
     bench = f"--rows {ROWS} --base rows --processes 2 --rate 10 --seconds 8 --open-branches 10 --json"
     report = json.loads(run("bench", "--store", cluster["url"], *bench.split()))
-    snapshots = store.snapshot("audio"), store.snapshot("rows")
+    snapshots = store.snapshot("audio"), store.snapshot(f"bench/base/rows-random-32-at-{ROWS}")
     found = {
         "audio": {"times_stored": round(stored, 2), "cpu_s_gb": round(cpu * 1e9, 1), "mb_s": 1e-6 // took},
         "cycle": report["figures"]["costs"],

@@ -155,7 +155,7 @@ async def test_full_disks_take_only_the_puts_that_may_use_the_reserve(rig, monke
         with using_reserve(uses_reserve):
             await objects.put(object_name(1, data), data)
 
-    puts = [put(bytes([number]), number % 2) for number in range(8)]
+    puts = [put(bytes([number]), number % 2 == 1) for number in range(8)]
     outcomes = await asyncio.gather(*puts, return_exceptions=True)
     assert [type(outcome) for outcome in outcomes] == [Unavailable, type(None)] * 4
     monkeypatch.setattr(FolderObjects, "room", lambda self: -RESERVE_BYTES // 2)
