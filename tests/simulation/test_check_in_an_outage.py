@@ -64,8 +64,8 @@ def test_a_pack_that_seems_damaged_only_once_hides_no_loss_behind_it():
         data = world.objects.stored[head]
         world.objects.stored[head] = b""
 
-        async def mend(method, *_):
-            if method == "epochs":
+        async def mend(method, *args):
+            if method == "scan" and args[0].startswith("pack/"):  # Between following and verifying.
                 world.objects.stored[head] = data
 
         process.before_call = mend

@@ -15,7 +15,7 @@ from hedgerow.service import messages
 @pytest.fixture
 def packs_read(monkeypatch):
     names, read = [], Tracer.read
-    monkeypatch.setattr(Tracer, "read", lambda self, name: names.append(name) or read(self, name))
+    monkeypatch.setattr(Tracer, "read", lambda self, some: names.extend(some) or read(self, some))
     return names
 
 

@@ -17,7 +17,7 @@ from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.access import OWNER
-from hedgerow.collect import archive, counts, keys, ledger, logparts, parking, tally
+from hedgerow.collect import archive, check, counts, keys, ledger, logparts, parking, tally
 from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import log_pages
@@ -49,6 +49,7 @@ SMALL_SIZES = [
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
     (ledger, "_INLINE_BYTES", 150),
+    (check, "_PACKS_A_STEP", 9),
     (counts, "INLINE_KEYS", 20),
     (tally, "_PACKS_A_SAVE", 12),
     (batch, "SHARED_TAIL", 6),

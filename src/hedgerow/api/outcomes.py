@@ -159,3 +159,5 @@ class Checked(msgspec.Struct, array_like=True, tag="checked"):
     """Why the store deletes no object, if that waits for an operator."""
     unrecorded: int = 0
     """How many of the missing are records of op ids, and no objects."""
+    resumed: int = 0
+    """How many of the objects were verified by an interrupted check, from which this one went on."""

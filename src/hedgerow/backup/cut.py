@@ -36,7 +36,7 @@ _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
     *(records.UPLOAD, records.BARRED, records.LOG_WAITING, RESERVED, keys.HOLD),
     *(CHECKED, LACKING, LACKING_OBJECTS, FOUND_BROKEN),  # They speak of the files beside them.
-    *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED, keys.REFUSED),  # So do these.
+    *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED, keys.CHECKING, keys.REFUSED),  # So do these.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(keys.UNCHANGED, records.LAST_REMOVAL, records.LAST_RIVAL_WRITE),  # Only their revisions mean anything.
     *(records.BUNDLE, records.BUNDLER, keys.COUNTS, records.RETIRED, keys.UNTIDY),  # Caches, and garbage.

@@ -27,6 +27,10 @@ def check(store: Store, as_json: bool) -> None:
             f"Checked {report.objects:,} objects: {report.missing:,} missing, {report.damaged:,} damaged, "
             f"{report.short_of_copies:,} short of copies. {report.orphaned:,} others are orphaned."
         )
+        if report.resumed:
+            click.echo(
+                f"It went on from an interrupted check, which had verified {report.resumed:,} of them."
+            )
         if report.kept:
             click.echo(f"Note: {report.kept}.")
     if report.missing or report.damaged:

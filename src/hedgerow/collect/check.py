@@ -1,33 +1,52 @@
 """Checking a store: every object that the refs reach must be there, whole, in all its copies.
 
+It goes back through the epochs, a few at a time, since what a commit links to is nearly always no newer. So it holds
+only those, and the links into earlier ones.
+
 What it cannot read is neither passed nor reported as lost. Unless a proven loss explains it, it raises `Unavailable`.
 """
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import deletion, epochs, keys, logparts, lost_parts, mark, parts, sparing, untidy
+from hedgerow.collect import (
+    deletion,
+    epochs,
+    keys,
+    ledger,
+    logparts,
+    lost_parts,
+    mark,
+    progress,
+    sparing,
+    untidy,
+)
 from hedgerow.collect.counts import Counts, Miscounted
 from hedgerow.collect.ledger import Names
+from hedgerow.collect.mark import Outline
+from hedgerow.collect.progress import Progress
 from hedgerow.collect.sweep import Swept
+from hedgerow.collect.tally import gone
+from hedgerow.collect.unrecorded import Unrecorded
 from hedgerow.engine import identity
 from hedgerow.engine.cells import index_check
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.format import pack, records
-from hedgerow.format.pack import Pointer, StoredCommit
-from hedgerow.format.published import commit_in
-from hedgerow.format.records import decode, encode
+from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import NotingLosses, Verdict, verify_copies
-from hedgerow.storage.objects import Absent, Lost
-from hedgerow.storage.refs import BULK_KEYS
+from hedgerow.storage.objects import Absent, Lost, epoch_of
+from hedgerow.util.tasks import finish, map_limited, spawn
 
 MAX_FINDINGS = 1000
-UNRECORDED = "collector/unrecorded/"
-"""Each key lists commits whose op records an operator has given up."""
-_SEGMENTS_AT_ONCE = 64
+_PACKS_A_STEP = 20_000
+_EPOCHS_A_STEP = 1000
+_SEGMENTS_AT_ONCE = 1024
 
 
 async def check(engine: Engine) -> Checked:
@@ -45,27 +64,26 @@ async def check(engine: Engine) -> Checked:
 
 async def give_up_lost_records(engine: Engine) -> list[str]:
     """Have no later check report the op records that are gone now. Returns their op ids."""
-    lost = await _Check(engine).lost_records()
-    commits = sorted(lost)
-    for start in range(0, len(commits), BULK_KEYS):
-        await engine.refs.commit(
-            {}, {UNRECORDED + commits[start]: encode(commits[start : start + BULK_KEYS])}
-        )
-    return sorted(lost.values())
+    return await (await _Check(engine).unrecorded()).give_up()
 
 
 class _Check:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
         self._report = Checked()
-        self._mark = mark.Mark(self._read)
-        self._kept = Names()
-        self._heads: set[str] = set()
-        self._upkeep: set[str] = set()
-        self._seals: dict[int, bytes] = {}
-        self._op_ids: dict[Pointer, str] = {}
-        """Those of the commits whose op records have yet to be looked for."""
-        self._unrecorded: dict[Pointer, str] = {}
+        self._heads = Names()
+        self._waiting: defaultdict[int, set[str]] = defaultdict(set)
+        self._packs: defaultdict[int, set[str]] = defaultdict(set)
+        """By epoch, those that have yet to be read, and those that were and have yet to be verified."""
+        self._segments: defaultdict[int, dict[int, Segment]] = defaultdict(dict)
+        """By epoch, those that have yet to be verified."""
+        self._upkeep, self._counts = Names(), Names()
+        self._swept = 0
+        self._earlier = Progress()
+        """What an interrupted check has done."""
+        self._unrecorded = Unrecorded(engine)
+        self._indexes = dict(engine.index.copies())
+        self._index_failure: Unavailable | None = None
         self._unread: dict[str, Unavailable] = {}
         """The packs at which the walk stopped."""
         self._stops: dict[str, Callable[[], Awaitable[None]]] = {}
@@ -82,49 +100,64 @@ class _Check:
         return not (self._unread or self._stops)
 
     async def run(self) -> Checked:
-        engine = self._engine
+        engine, report = self._engine, self._report
         closed = (await epochs.oldest_open(engine.refs)).epoch
         await self._follow("the parked refs", self._find_heads)
-        await self._mark.walk(self._heads)
-        await self._follow("the op records", self._look_for_records)
-        await self._follow("the log", self._follow_log)
+        await self._follow("the log", self._find_archive)
         await self._follow("the archive", self._find_upkeep)
-        upkeep = self._upkeep
-        self._kept.update(upkeep)
-        riding = await self._riding()
-        is_spared = await sparing.spared(engine)
-        counts, counted, orphaned = await Counts.load(engine), Names(), []
+        counts = await Counts.load(engine)
         with suppress(Miscounted):  # They are made again.
-            async for own in counts.objects():
-                counted.update(own)
-        for epoch in sorted(
-            {
-                *self._kept.epochs(),
-                *self._mark.packs.epochs(),
-                *await engine.objects.epochs(),
-            }
-        ):
-            names = self._kept.of(epoch) | self._mark.packs.of(epoch)
-            await self._verify(sorted(names), upkeep, riding)
-            if epoch < closed and self._is_complete:
-                others = set(await engine.objects.names(epoch)) - names - counted.of(epoch)
-                self._report.orphaned += (count := sum(not is_spared(name) for name in others))
-                orphaned += [epoch] * bool(count)
-        await self._explain_stops()
-        await self._test_index()
-        await self._report_unrecorded()
-        if kept := await deletion.why_kept(engine):
-            self._report.kept = identity.advice(kept)
-        elif not counts.is_new:
+            async for names in counts.objects():
+                self._counts.update(names)
+        await self._resume()
+        stored, orphaned = set(await engine.objects.epochs()), []
+        stop, saved_at, done = (
+            (await epochs.current(engine.refs)).epoch + 1,
+            time.monotonic(),
+            self._earlier.counts,
+        )
+        while stop or self._waiting or self._segments:
+            stop, last = await self._read_step(stop), stop
+            is_spared, riding = await sparing.spared(engine), await self._riding()
+            listed = {epoch for epoch in range(stop, min(last, closed)) if epoch in stored}
+            segments: dict[int, Segment] = {}
+            for epoch in sorted(filter(self._is_due, listed | self._reached_since(stop, last))):
+                before = self._totals()
+                segments |= (own := self._segments.pop(epoch, {}))
+                held = (
+                    self._packs.pop(epoch, set())
+                    | {it.object for it in own.values()}
+                    | self._upkeep.of(epoch)
+                )
+                await self._verify(sorted(held), epoch, riding)
+                if epoch in listed:
+                    others = set(await engine.objects.names(epoch)) - held - self._counts.of(epoch)
+                    report.orphaned += (count := sum(not is_spared(name) for name in others))
+                    orphaned += [epoch] * bool(count)
+                if epoch < closed:
+                    done = [sum(each) - old for *each, old in zip(done, self._totals(), before, strict=True)]
+            await self._test_index(segments)
+            if time.monotonic() - saved_at >= progress.SAVE_SECONDS and 0 < stop < (
+                self._earlier.first or closed
+            ):
+                await self._save(stop, closed, done)
+                saved_at = time.monotonic()
+        await self._conclude()
+        if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
                 await untidy.note(engine.refs, orphaned)
-        return self._report
+        await progress.save(engine.refs, None)
+        return report
 
-    async def lost_records(self) -> dict[Pointer, str]:
-        """The op ids of the commits that `run` would report for lacking their records."""
-        await self._mark.walk(await mark.heads(self._engine))
-        await self._look_for_records()
-        return {it: self._unrecorded[it] for it in await self._still_unrecorded()}
+    async def unrecorded(self) -> Unrecorded:
+        """The commits that `run` would report for lacking their records."""
+        await self._find_heads()
+        stop = (await epochs.current(self._engine.refs)).epoch + 1
+        while stop or self._waiting:
+            stop, commits = await self._walk(stop)
+            await self._unrecorded.look_for({it: commit.op_id for it, commit in commits.items()})
+            self._packs.clear()
+        return self._unrecorded
 
     async def verdicts(self, noted: set[str]) -> dict[str, Verdict]:
         """On the objects with no good copy, and on those that were noted as such before the check began."""
@@ -138,6 +171,47 @@ class _Check:
         ]:
             found[name] = "only in history" if name in past else "lost"
         return found
+
+    async def _conclude(self) -> None:
+        await self._explain_stops()
+        if self._index_failure and not (self._report.missing or self._is_unreadable):
+            raise self._index_failure
+        await self._report_unrecorded()
+        self._report.orphaned *= self._is_complete
+        if kept := await deletion.why_kept(self._engine):
+            self._report.kept = identity.advice(kept)
+
+    def _totals(self) -> list[int]:
+        return [self._report.objects, self._report.short_of_copies, self._report.orphaned]
+
+    def _is_due(self, epoch: int) -> bool:
+        return not self._earlier.first <= epoch < self._earlier.stop
+
+    def _reached_since(self, first: int, stop: int) -> set[int]:
+        own = (epoch for epoch in range(first, stop) if self._upkeep.hashes(epoch))
+        return {*own, *(epoch for epoch in (*self._packs, *self._segments) if epoch >= first)}
+
+    async def _resume(self) -> None:
+        """What has been collected since is passed over."""
+        self._earlier = earlier = await progress.load(self._engine.refs)
+        report = self._report
+        report.objects, report.short_of_copies, report.orphaned = earlier.counts
+        report.resumed = report.objects
+        for epoch in [epoch for epoch in self._segments if not self._is_due(epoch)]:
+            del self._segments[epoch]
+        self._await(set(earlier.packs) - await gone(self._engine, earlier.packs))
+        async for number, segment in logparts.chosen(self._engine, earlier.segments):
+            if segment:
+                self._keep(number, segment)
+
+    async def _save(self, first: int, stop: int, counts: list[int]) -> None:
+        if self._is_complete and not (
+            self._report.findings or self._unrecorded.op_ids or self._index_failure
+        ):
+            packs = sorted(name for names in self._waiting.values() for name in names)
+            entries = (each for own in self._segments.values() for each in own.items())
+            numbers = sorted(number for number, it in entries if it.producer != records.ARCHIVE_PRODUCER)
+            await progress.save(self._engine.refs, Progress(first, stop, counts, packs, numbers, time.time()))
 
     async def _follow(self, what: str, follow: Callable[[], Awaitable[None]]) -> None:
         if what not in self._stops:
@@ -161,112 +235,139 @@ class _Check:
             else:
                 raise Unavailable(f"{what} could not be read for a while")
 
-    async def _test_index(self) -> None:
+    async def _test_index(self, segments: dict[int, Segment]) -> None:
         """Segments that are lost or damaged have been reported, and no index can get past them.
 
         An index may lack a part, which was lost when it came by.
         """
-        if self._report.missing or self._is_unreadable:
-            return
-        copies = dict(self._engine.index.copies())
-        batch: dict[int, Segment] = {}
+        tested = sorted(each for each in segments.items() if each[1].producer != records.PART_PRODUCER)
 
-        async def test() -> None:
-            for name, number in (await index_check.mend(self._engine, copies, batch)).items():
-                del copies[name]
-                self._report.damaged += 1
-                self._note(Finding("damaged", name, f"it was wrong about segment {number}, and is rebuilt"))
-            batch.clear()
+        async def test(start: int) -> None:
+            if self._indexes and not (self._report.missing or self._is_unreadable or self._index_failure):
+                batch = dict(tested[start : start + _SEGMENTS_AT_ONCE])
+                for name, number in (
+                    await index_check.mend(self._engine, dict(self._indexes), batch)
+                ).items():
+                    if self._indexes.pop(name, None):
+                        self._report.damaged += 1
+                        self._note(
+                            Finding("damaged", name, f"it was wrong about segment {number}, and is rebuilt")
+                        )
 
-        async for number, segment in logparts.entries(self._engine, 1):
-            if (
-                segment
-                and segment.producer != records.PART_PRODUCER
-                and self._mark.holds(number, segment)
-                and copies
-            ):
-                batch[number] = segment
-                if len(batch) == _SEGMENTS_AT_ONCE:
-                    await test()
-        if batch:
-            await test()
+        try:
+            for start in range(0, len(tested), _SEGMENTS_AT_ONCE):
+                await test(start)
+        except Unavailable as error:  # A loss that is found later may explain it.
+            self._index_failure = error
 
     async def _riding(self) -> set[str]:
-        """Any other pack that has been marked is an object by now."""
-        epochs = range(max(self._mark.packs.epochs(), default=0) + 1)
+        """Any other pack that has been read is an object by now."""
+        epochs = range(min(self._packs, default=0), max(self._packs, default=0) + 1)
         return set(await self._engine.commits.packs.riding(epochs)) - self._unread.keys()
 
     async def _find_heads(self) -> None:
-        self._heads = await mark.heads(self._engine)
+        self._heads.update(await mark.heads(self._engine))
 
-    async def _read(self, name: str) -> list[StoredCommit]:
+    async def _find_archive(self) -> None:
+        async for number, segment in logparts.entries(self._engine, 1):
+            if segment and segment.producer == records.ARCHIVE_PRODUCER:
+                self._keep(number, segment)
+
+    def _await(self, packs: Iterable[str]) -> None:
+        for name in packs:
+            if self._is_due(epoch := epoch_of(name)):
+                self._waiting[epoch].add(name)
+
+    def _keep(self, number: int, segment: Segment) -> None:
+        if self._is_due(epoch := epoch_of(segment.object)):
+            self._segments[epoch][number] = segment
+
+    async def _read_step(self, stop: int) -> int:
+        """Follow the packs of some epochs before this one, and return the first of those."""
+        first, commits = await self._walk(stop)
+        op_ids = {it: commit.op_id for it, commit in commits.items()}
+        looking = spawn(self._follow("the op records", partial(self._unrecorded.look_for, op_ids)))
+        await finish(
+            [looking, spawn(self._follow("the log", partial(self._find_segments, commits.values())))]
+        )
+        return first
+
+    async def _walk(self, stop: int) -> tuple[int, dict[Pointer, Outline]]:
+        commits, first, count = dict[Pointer, Outline](), stop, 0
+        while first == stop or (first > max(0, stop - _EPOCHS_A_STEP) and count < _PACKS_A_STEP):
+            first = max(0, first - 1)
+            self._await(self._heads.of(first))
+            known = await self._read_epoch(first) if first in self._waiting else {}
+            while (epoch := max(self._waiting, default=-1)) >= first:
+                wave = sorted(self._waiting.pop(epoch) - self._packs[epoch])
+                self._packs[epoch].update(wave)
+                if unknown := [name for name in wave if name not in known]:
+                    known |= zip(unknown, await map_limited(self._read, unknown), strict=True)
+                for name in wave:
+                    for position, commit in enumerate(known[name]):
+                        commits[pack.pointer(name, position)] = commit
+                        self._await({*commit.packs, *[it[: len(name)] for it in commit.parents]} - {name})
+                count += len(wave)
+            if not first:
+                break
+        return first, commits
+
+    async def _read_epoch(self, epoch: int) -> dict[str, list[Outline]]:
+        """Its packs all at once. Following the parents would take a call for each."""
+        with suppress(Unavailable):
+            async for published in ledger.read(self._engine, [epoch] * (0 < epoch <= self._swept)):
+                stored = published.packs().intersection(await self._engine.objects.names(epoch))
+                return await mark.read_quickly(self._engine.objects, sorted(stored))
+        return {}
+
+    async def _read(self, name: str) -> list[Outline]:
         try:
-            commits = await mark.read_commits(self._engine, name)
+            return Outline.of(await mark.read_commits(self._engine, name))
         except Unavailable as error:
             if not isinstance(error, Lost) and not await mark.is_lost(self._engine, name):
                 raise
             self._unread[name] = error  # `_verify` reports it.
             return []
-        for position, commit in enumerate(commits):
-            self._seals.update(zip(commit.segments, commit.seals, strict=False))  # Format 1 has none.
-            self._op_ids[pack.pointer(name, position)] = commit.op_id
-        if len(self._op_ids) >= BULK_KEYS:
-            await self._follow("the op records", self._look_for_records)
-        return commits
-
-    async def _look_for_records(self) -> None:
-        waiting, self._op_ids = self._op_ids, {}
-        try:
-            self._unrecorded.update({it: waiting[it] for it in await self._misrecorded(waiting)})
-        except Unavailable:
-            self._op_ids |= waiting
-            raise
-
-    async def _misrecorded(self, op_ids: Mapping[Pointer, str]) -> dict[Pointer, bytes | None]:
-        """The commits that their op ids' records do not name, with those records."""
-        found = await self._engine.read_settled([records.OP + op_id for op_id in op_ids.values()])
-        return {it: record for it, record in zip(op_ids, found, strict=True) if commit_in(record) != it}
-
-    async def _still_unrecorded(self) -> dict[Pointer, bytes | None]:
-        """They are looked for again, since the index may have been wrong."""
-        async for page in keys.pages(self._engine.refs, UNRECORDED):
-            for _, entry in page:
-                for given_up in decode(entry.value, type=list[Pointer]):
-                    self._unrecorded.pop(given_up, None)
-        return await self._misrecorded(self._unrecorded)
 
     async def _report_unrecorded(self) -> None:
-        for commit_id, record in (await self._still_unrecorded()).items():
+        for commit_id, record in (await self._unrecorded.confirmed()).items():
             fate = "it was run again" if record else "a resubmission would run it again"
-            what = f"the op id {self._unrecorded[commit_id]!r}"
+            what = f"the op id {self._unrecorded.op_ids[commit_id]!r}"
             self._lose(what, f"the record that it made commit {commit_id} is gone, so {fate}")
             self._report.unrecorded += 1
 
-    async def _follow_log(self) -> None:
-        await parts.unnamed(self._engine, self._mark)
-        async for number, segment in logparts.entries(self._engine, 1):
-            if segment and self._mark.holds(number, segment):
-                self._kept.add(segment.object)
-                if self._seals.pop(number, None) not in (None, segment.seal()):
+    async def _find_segments(self, commits: Iterable[Outline]) -> None:
+        numbers, seals, met = set[int](), dict[int, bytes](), set[int]()
+        for commit in commits:
+            numbers.update(commit.segments)
+            seals.update(zip(commit.segments, commit.seals, strict=False))  # Format 1 has none.
+        while wave := numbers - met:
+            met |= wave
+            async for number, segment in logparts.chosen(self._engine, wave):
+                if segment is None:
+                    self._lose(f"segment {number}", "its entry in the log is erased")
+                    continue
+                self._keep(number, segment)
+                numbers.update(segment.parts)
+                if seals.get(number) not in (None, segment.seal()):
                     self._is_unreadable = True
                     self._report.damaged += 1
                     self._note(Finding("damaged", f"segment {number}", "its commit vouches for another"))
-            elif self._mark.wrote(number):
-                self._lose(f"segment {number}", "its entry in the log is erased")
 
     async def _find_upkeep(self) -> None:
-        swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
-        self._upkeep = set()
-        async for name in mark.upkeep(self._engine, swept.epoch):
-            self._upkeep.add(name)
+        self._swept, found = (await keys.load(self._engine.refs, keys.SWEPT, Swept()))[0].epoch, Names()
+        self._upkeep = found
+        async for name in mark.upkeep(self._engine, self._swept):
+            found.add(name)
 
-    async def _verify(self, names: Sequence[str], upkeep: set[str], riding: set[str]) -> None:
+    async def _verify(self, names: Sequence[str], epoch: int, riding: set[str]) -> None:
         """The packs that ride in the refs were hashed when they were read."""
         found = await verify_copies(self._engine.objects, [name for name in names if name not in riding])
         self._report.objects += len(riding.intersection(names))
+        upkeep = self._upkeep.of(epoch)
         if self._is_complete and any(not found[name].is_readable for name in upkeep.intersection(names)):
             await self._follow("the archive", self._find_upkeep)
-            replaced = upkeep - self._upkeep if self._is_complete else set()
+            replaced = upkeep - self._upkeep.of(epoch) if self._is_complete else set()
             found = {name: copies for name, copies in found.items() if name not in replaced}
         self._report.objects += len(found)
         for name, copies in found.items():

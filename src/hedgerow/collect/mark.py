@@ -2,7 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from typing import Protocol
+from contextlib import suppress
+from typing import NamedTuple, Protocol
 
 from hedgerow.collect import keys, ledger, logparts
 from hedgerow.collect.ledger import Names
@@ -10,15 +11,17 @@ from hedgerow.collect.sweep import roots
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.operations import directory
+from hedgerow.errors import Unavailable
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import Ref, decode
-from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.objects import Lost, epoch_of
+from hedgerow.storage.gathering import get_many
+from hedgerow.storage.objects import Lost, Objects, epoch_of
 from hedgerow.util.tasks import map_limited
 
 _PACKS_AT_ONCE = 16
+_PACKS_A_READ = 256
 
 
 class Links(Protocol):
@@ -68,13 +71,38 @@ class Mark:
     def wrote(self, number: int) -> bool:
         return number < len(self._segments) and self._segments[number] == 1
 
-    def holds(self, number: int, segment: Segment) -> bool:
-        return self.wrote(number) or segment.producer == records.ARCHIVE_PRODUCER
-
 
 async def read_commits(engine: Engine, name: str) -> list[StoredCommit]:
     """A pack's commits, past the cache: a walk would empty it, and it could hide a loss."""
     return list(pack.decode(name, await Packs(engine.refs, engine.objects).read_old(name)).commits)
+
+
+class Outline(NamedTuple):
+    """What upkeep needs of a commit."""
+
+    parents: Sequence[Pointer]
+    packs: Sequence[str]
+    segments: Sequence[int]
+    seals: Sequence[bytes]
+    op_id: str
+
+    @classmethod
+    def of(cls, commits: Iterable[StoredCommit]) -> list["Outline"]:
+        return [cls(it.parents, it.packs, it.segments, it.seals, it.op_id) for it in commits]
+
+
+async def read_quickly(objects: Objects, names: Sequence[str]) -> dict[str, list[Outline]]:
+    """Read packs in bulk. It leaves out a batch that meets any trouble, which `read_commits` can then explain."""
+    found: dict[str, list[Outline]] = {}
+
+    async def read(start: int) -> None:
+        wanted = [(name, None) for name in names[start : start + _PACKS_A_READ]]
+        with suppress(Unavailable):
+            for (name, _), data in zip(wanted, await get_many(objects, wanted), strict=True):
+                found[name] = Outline.of(pack.decode(name, data).commits)
+
+    await map_limited(read, range(0, len(names), _PACKS_A_READ), 2)
+    return found
 
 
 async def is_lost(engine: Engine, name: str) -> bool:

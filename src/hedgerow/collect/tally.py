@@ -21,7 +21,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.format import pack, records
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import epoch_of, epoch_prefix, hash_of
-from hedgerow.util.tasks import Cache, map_limited
+from hedgerow.util.tasks import Cache
 
 # The keys of the counts. docs/reference/format.md describes them.
 _PACK, _SEGMENT = "p", "s"
@@ -199,12 +199,7 @@ class Tally:
 
     async def _read(self, names: Sequence[str]) -> dict[str, _Linked]:
         """It leaves out those that are lost."""
-
-        async def read(name: str) -> _Linked | None:
-            commits = await self._tracer.read(name)
-            return None if commits is None else _Linked.by(name, commits)
-
-        return {name: it for name, it in zip(names, await map_limited(read, names), strict=True) if it}
+        return {name: _Linked.by(name, commits) for name, commits in (await self._tracer.read(names)).items()}
 
     async def _segment_links(self, packs: Iterable[_Linked]) -> list[str]:
         numbers = [number for linked in packs for number in linked.segments]

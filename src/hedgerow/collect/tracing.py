@@ -14,6 +14,7 @@ from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, decode
 from hedgerow.storage.objects import Lost, epoch_of
+from hedgerow.util.tasks import map_limited
 
 _TREE_PACK = records.OP + "\t"
 """With its name, the key of the record of a pack that has no commit."""
@@ -38,8 +39,14 @@ class Tracer:
         """Before it is asked for packs that may be newer than the records that it has read."""
         self._epoch = None
 
-    async def read(self, name: str) -> Sequence[mark.Links] | None:
-        """None if it is lost."""
+    async def read(self, names: Sequence[str]) -> dict[str, Sequence[mark.Links]]:
+        """It leaves out those that are lost."""
+        found = await mark.read_quickly(self._plain.objects, names)
+        others = [name for name in names if name not in found]
+        read = zip(others, await map_limited(self._read, others), strict=True)
+        return {**found, **{name: commits for name, commits in read if commits is not None}}
+
+    async def _read(self, name: str) -> Sequence[mark.Links] | None:
         try:
             return await mark.read_commits(self._engine, name)
         except Unavailable as error:

@@ -4,10 +4,11 @@ import logging
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
 
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, claim_ids
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Lost
@@ -37,7 +38,11 @@ async def mend(
         step = slice(None, None, 1 + len(claims.keys) // SAMPLED_CLAIMS)
         return claims.take(step), claims.positions()[step] + (number << POSITION_BITS)
 
-    samples = await map_limited(sample, segments, 8)
+    rows = {number for number, it in segments.items() if it.producer is None and not it.stores_claims}
+    samples = await map_limited(sample, [number for number in segments if number not in rows])
+    samples += (
+        [await _sample_rows(engine, {number: segments[number] for number in sorted(rows)})] if rows else []
+    )
     wrong, failures = {}, []
     for name, index in copies.items():
         try:
@@ -53,6 +58,19 @@ async def mend(
     if len(failures) == len(copies) and not wrong:
         raise failures[0] if isinstance(failures[0], Lost) else Unanswered(str(failures[0]))
     return wrong
+
+
+async def _sample_rows(engine: Engine, segments: Mapping[int, Segment]) -> tuple[Claims, I64]:
+    """The same claims, of all these segments with one read."""
+    addresses = np.array(
+        [
+            number << POSITION_BITS | position
+            for number, it in segments.items()
+            for position in range(0, it.size, 1 + it.size // SAMPLED_CLAIMS)
+        ]
+    )
+    ids = (await engine.segments.take(addresses, {"id": pa.string()}))["id"]
+    return claim_ids(engine.store.secret, ids), addresses
 
 
 async def _misplaced(index: Index, samples: list[tuple[Claims, I64]]) -> int:
