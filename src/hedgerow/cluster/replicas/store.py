@@ -1,5 +1,6 @@
 """`Objects` on the cluster's own disks."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from operator import attrgetter
@@ -38,6 +39,8 @@ from hedgerow.storage.reserve import is_nearly_full
 
 DELETE_BATCH = 5000
 VERIFY_BATCH = 256
+_MOST_VERIFIED = 4096
+_VERIFY_SECONDS = 1.0
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -125,8 +128,12 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node verify what it has of these objects. What is damaged is then repaired."""
         found, distinct = dict[str, Copies](), list(dict.fromkeys(names))
-        for start in range(0, len(distinct), VERIFY_BATCH):
-            findings = await self._inquiry.find(REPORT, batch := distinct[start : start + VERIFY_BATCH])
+        count, clock = VERIFY_BATCH, asyncio.get_running_loop().time
+        while batch := distinct[len(found) : len(found) + count]:
+            began = clock()
+            findings = await self._inquiry.find(REPORT, batch)
+            # Each call syncs a log and reads it from the disk again, so small objects go in larger batches.
+            count = min(4 * count, _MOST_VERIFIED) if clock() - began < _VERIFY_SECONDS else VERIFY_BATCH
             found |= {name: _copies(self._placement(), name, findings[name]) for name in batch}
         return found
 
