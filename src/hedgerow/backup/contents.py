@@ -13,13 +13,13 @@ import pyarrow as pa
 from hedgerow.backup.cut import Cut
 from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.collect.mark import Mark
-from hedgerow.collect.sweep import read_op
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import HedgerowError
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.format.published import read_op
 from hedgerow.format.records import LogPart, Ref, Root, SortedTable, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, epoch_of

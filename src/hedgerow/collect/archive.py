@@ -4,7 +4,6 @@ A key leaves the ref store only in a round that has read it back from such a seg
 or is wrong about what it saw, can only have a key archived twice.
 """
 
-from collections import defaultdict
 from contextlib import suppress
 
 import msgspec
@@ -51,10 +50,13 @@ async def move_packs(engine: Engine, before: int) -> None:
 class Archiver:
     """One round's work. It is shown the settled keys, in scans that begin after `revision`."""
 
-    def __init__(self, engine: Engine, revision: int, held: dict[str, Step], restored_at: int) -> None:
+    def __init__(
+        self, engine: Engine, revision: int, steps: list[Step], held: dict[str, int], restored_at: int
+    ) -> None:
         self._engine = engine
         self._revision = revision
         self._held = held
+        """For each key that was read back, the position of its step."""
         self._restored_at = restored_at
         """The revision of `UNCHANGED`, or 0."""
         self._waiting: dict[str, bytes] = {}
@@ -62,27 +64,27 @@ class Archiver:
         self._segments: list[int] = []
         self.taken = 0
         """How many keys are new to the archive."""
-        self._resident: defaultdict[Step, list[str]] = defaultdict(list)
+        self._resident: list[tuple[Step, list[str]]] = [(step, []) for step in steps]
 
     @classmethod
     async def open(cls, engine: Engine, revision: int) -> "Archiver":
         archived, _ = await keys.load(engine.refs, keys.ARCHIVED, Archived())
-        held: dict[str, Step] = {}
-        for step in archived.steps:
+        held: dict[str, int] = {}
+        for position, step in enumerate(archived.steps):
             with suppress(Unavailable):  # Its keys are archived again.
                 for stored in (await engine.segments.entries(step.segments)).values():
                     found = await engine.segments.read(stored, {"key": pa.string()})
-                    held.update(dict.fromkeys(found["key"].to_pylist(), step))
+                    held.update(dict.fromkeys(found["key"].to_pylist(), position))
         (unchanged,) = await engine.refs.get(keys.UNCHANGED)
-        return cls(engine, revision, held, unchanged.revision if unchanged else 0)
+        return cls(engine, revision, list(archived.steps), held, unchanged.revision if unchanged else 0)
 
     async def take(self, page: keys.Page) -> None:
         for key, entry in page:
             if 0 < self._restored_at < entry.revision and key.startswith(records.OP):
                 await keys.swap(self._engine.refs, {}, {keys.UNCHANGED: None})
                 self._restored_at = 0
-            if step := self._held.get(key):
-                self._resident[step].append(key)
+            if (position := self._held.get(key)) is not None:
+                self._resident[position][1].append(key)
             elif entry.revision <= self._revision:
                 self.taken += 1
                 self._waiting[key] = entry.value
@@ -98,7 +100,9 @@ class Archiver:
 
         def steps(epoch: int) -> dict[str, bytes]:
             new = [Step(self._revision, epoch, tuple(self._segments))] if self._segments else []
-            return {keys.ARCHIVED: encode(Archived((*self._resident, *new)))}
+            return {
+                keys.ARCHIVED: encode(Archived((*(step for step, names in self._resident if names), *new)))
+            }
 
         await epochs.open_next(self._engine.refs, max(self._segments, default=0), steps)
 
@@ -108,7 +112,7 @@ class Archiver:
         Call it after `publish`, whose epoch has every reader look as far as all the earlier steps.
         """
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
-        due = (names for step, names in self._resident.items() if step.epoch - 1 <= swept.epoch)
+        due = (names for step, names in self._resident if step.epoch - 1 <= swept.epoch)
         await keys.write_in_lanes(self._engine.refs, ((key, None) for names in due for key in names))
 
     async def _store(self) -> None:

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
+from itertools import groupby
+from operator import itemgetter
 
 from hedgerow.collect import epochs
 from hedgerow.engine.core import Engine
@@ -15,6 +17,7 @@ _INLINE_BYTES = 64 << 10
 _MOST_INLINE_BYTES = 2 << 20
 """While there is no room for an object, since nothing is freed until the ledger is recorded."""
 _LEDGERS_AT_ONCE = 64
+_PREFIX, _HASH = itemgetter(slice(8)), itemgetter(slice(8, None))
 
 
 class Names:
@@ -27,8 +30,8 @@ class Names:
         self._hashes[epoch_of(name)] += hash_of(name)
 
     def update(self, names: Iterable[str]) -> None:
-        for name in names:
-            self.add(name)
+        for prefix, group in groupby(names, _PREFIX):
+            self._hashes[epoch_of(prefix)] += bytes.fromhex("".join(map(_HASH, group)))
 
     def epochs(self) -> list[int]:
         return sorted(self._hashes)

@@ -13,10 +13,9 @@ from hedgerow.collect.ledger import Names
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
-from hedgerow.format.published import Ledger
-from hedgerow.format.published import read_op as read_op
+from hedgerow.format.published import Ledger, read_ops
 from hedgerow.format.records import Root, decode, encode
-from hedgerow.storage.objects import Partial, epoch_of
+from hedgerow.storage.objects import Partial, epoch_of, epoch_prefix
 from hedgerow.storage.refs import Refs
 
 
@@ -102,14 +101,13 @@ async def _mark_commits(
     names: set[str] = set()
     written: set[int] = set()
     async for page in keys.pages_ahead(refs, records.OP):
-        for _, entry in page:
-            name, segments = read_op(entry.value)
-            written.update(segments)
-            if name and epoch_of(name) >= first_epoch:
-                names.add(name)
+        named, segments = read_ops([entry.value for _, entry in page])
+        names |= named
+        written.update(segments)
         await share(page)
     packs = Names()
-    packs.update(sorted(names))
+    first = epoch_prefix(first_epoch)
+    packs.update(sorted(name for name in names if name >= first))
     return packs, written
 
 

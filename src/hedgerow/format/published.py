@@ -1,15 +1,44 @@
 """The records that say what was published: op records, and once their epoch is swept, its ledger."""
 
+from collections.abc import Sequence
+from typing import final
+
 import msgspec
 
 from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord
-from hedgerow.storage.objects import epoch_prefix
+from hedgerow.storage.objects import NAME_LENGTH, epoch_prefix
 
 _HASH_BYTES = 20
 _OP_RECORD = msgspec.msgpack.Decoder(OpRecord)
+
+
+class _Committed(msgspec.Struct, array_like=True, gc=False, tag="commit"):
+    head: str
+
+
+class _Named(msgspec.Struct, array_like=True, gc=False, tag="ref"):
+    action: str
+    name: str
+    head: str
+
+
+@final
+class _Failed(msgspec.Struct, array_like=True, gc=False, tag="failure"):
+    pass
+
+
+class _Publishing(msgspec.Struct, array_like=True, gc=False):
+    """An `OpRecord`, as far as a sweep reads it."""
+
+    request: bytes
+    outcome: _Committed | _Named | _Failed
+    segments: tuple[int, ...] = ()
+
+
+_PUBLISHING = msgspec.msgpack.Decoder(list[_Publishing])
 
 
 class Ledger(msgspec.Struct, frozen=True, array_like=True):
@@ -30,7 +59,9 @@ def ledger_key(epoch: int) -> str:
 
 def names_from(epoch: int, hashes: bytes) -> set[str]:
     prefix = epoch_prefix(epoch)
-    return {prefix + digits for digits in hashes.hex(" ", _HASH_BYTES).split()}
+    return (
+        set((prefix + hashes.hex(" ", _HASH_BYTES).replace(" ", " " + prefix)).split()) if hashes else set()
+    )
 
 
 def commit_in(value: bytes | None) -> Pointer | None:
@@ -42,6 +73,13 @@ def read_op(value: bytes) -> tuple[str | None, list[int]]:
     """The pack that an op record names, and the segments that it published."""
     record = _OP_RECORD.decode(value)
     return (pack.split(commit_id)[0], record.segments) if (commit_id := _commit(record)) else (None, [])
+
+
+def read_ops(values: Sequence[bytes]) -> tuple[set[str], list[int]]:
+    """`read_op` for many, joined."""
+    read = _PUBLISHING.decode(b"".join([b"\xdd", len(values).to_bytes(4), *values]))  # One array of them.
+    packs = {it.outcome.head[:NAME_LENGTH] for it in read if type(it.outcome) is not _Failed}
+    return packs, [number for it in read for number in it.segments]
 
 
 def _commit(record: OpRecord) -> Pointer | None:
