@@ -256,10 +256,10 @@ def test_absent_and_lost_are_said_only_when_proved():
         with pytest.raises(Damaged):
             await objects.get(name)
         assert await state() == "lost"
-        name, _ = await put(world, row[0], 1000)
+        lost, (name, _) = name, await put(world, row[0], 1000)
         await objects.delete([name])
         with pytest.raises(Absent):
             await objects.get(name)
-        assert (await state(), await objects.names(1), held_by_all(world, name)) == ("absent", [], [])
+        assert (await state(), await objects.names(1), held_by_all(world, name)) == ("absent", [lost], [])
 
     without_repair(0, FIVE, story)
