@@ -261,7 +261,7 @@ def test_the_last_machine_of_a_zone_cannot_retire_alone(tmp_path):
     three = (
         "".join(f'[[nodes]]\nhost = "{zone}.test"\nzone = "{zone}"\n' for zone in "abc") + "retire = true\n"
     )
-    with pytest.raises(InvalidInput, match="2 zones would be left"):
+    with pytest.raises(InvalidInput, match="all of c has retire"):
         config.parse(three, tmp_path)
     cluster = config.parse(three + '[[nodes]]\nhost = "d.test"\nzone = "c"\n', tmp_path)
     assert [node.retire for node in cluster.nodes] == [False, False, True, False]

@@ -101,7 +101,8 @@ class Mover:
             except Unavailable as error:
                 logger.debug("cannot move objects now: %s", error)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._live.newer(map.version), rest_seconds)
+                async with asyncio.timeout(rest_seconds):
+                    await self._live.newer(map.version)
 
     async def _walk(self, map: Map) -> None:
         team = await self._team(map)
