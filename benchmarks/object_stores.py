@@ -39,8 +39,8 @@ READ_BYTES = 16 << 10
 def run_role(cluster, me, role):
     async def main():
         if role == "keeper":
-            await keep(cluster, me, Peers(cluster, me))
-        await serve(cluster, me, "blobs", blob_handlers(cluster, me))
+            await keep(Peers(cluster, me))
+        await serve(cluster, me, "blobs", blob_handlers(Peers(cluster, me)))
         await asyncio.Event().wait()
 
     uvloop.run(main())

@@ -47,8 +47,8 @@ def run(folder: Path, name: str, role: str) -> None:
         cluster = config.load(folder / setup.CLUSTER_FILE)
         me = cluster.node(name)
         if role == "keeper":
-            await keep(cluster, me, Peers(cluster, me))
-        await serve(cluster, me, "blobs", blob_handlers(cluster, me))
+            await keep(Peers(cluster, me))
+        await serve(cluster, me, "blobs", blob_handlers(Peers(cluster, me)))
         await asyncio.Event().wait()
 
     uvloop.run(work())

@@ -193,11 +193,12 @@ class Storm:
         self.away.discard(machine)
 
     async def destroy(self, names):
-        """For ever, each as soon as the promise allows."""
-        for machine in map(self.world.machines.get, names.split()):
-            await self.until(lambda it=machine: it not in self.away and self.may_harm(it))
-            self.away.add(machine)
-            self.harmed.add(machine)
+        """For ever, as soon as the promise allows."""
+        doomed = [self.world.machines[name] for name in names.split()]
+        await self.until(lambda: not self.excused() and self.away.isdisjoint(doomed))
+        self.away.update(doomed)
+        self.harmed.update(doomed)
+        for machine in doomed:
             await machine.crash()
             machine.lose_disk(to_old=False)
 

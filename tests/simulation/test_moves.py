@@ -80,7 +80,7 @@ async def replace_a_minority(storm, world):
     await storm.destroy("a b")
     for old in "ab":
         world.replace(old, old + "2")
-        await storm.until(world.has_moved)
+        await asyncio.sleep(storm.random.uniform(0, 15))
 
 
 async def do_without(storm, world):

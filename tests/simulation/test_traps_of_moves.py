@@ -9,8 +9,9 @@ from test_restarts import NO_SCRUB, restart, with_and_without
 
 from hedgerow.cluster.map import changes, coverage
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.repair import drops, fetching, placing, plans
+from hedgerow.cluster.replicas.repair import drops, fetching, following, placing, plans
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
+from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import held_of
 from hedgerow.storage.objects import Absent, Lost
@@ -184,3 +185,38 @@ def test_what_the_collector_deletes_during_a_move_does_not_come_back():
         assert not any(it.held() for it in storm.machines)
 
     simulate(0, FIVE, story, SMALL_PIECES)
+
+
+@with_and_without(following, "GONE_SECONDS", 1e4)
+@pytest.mark.parametrize("layout", ["a b c", FIVE])
+def test_a_dead_machine_is_made_good_though_all_the_others_have_restarted(layout, faults, outcome):
+    async def story(world):
+        storm = await filled(world)
+        await storm.destroy("a")
+        for machine in storm.machines[1:]:
+            await machine.crash()
+            machine.start()
+        if layout == FIVE:
+            world.change(changes.marked, "a", is_dead=True)
+        else:
+            world.replace("a", "a2")
+        await storm.until(world.has_moved, 40)
+        storm.harmed.clear()
+        storm.check()
+
+    with outcome:
+        simulate(0, layout, story, SMALL_PIECES + faults, is_coded=True)
+
+
+def test_the_marks_outlast_every_machine_that_had_them():
+    mark = Mark("0" * 16, "0" * 16, 1, "0" * 16).name
+
+    async def story(world):
+        await world.start()
+        await world.machines["a"].objects.put_mark(mark)
+        await world.add("b")
+        world.retire("a")
+        await world.until(world.has_moved)
+        assert await world.machines["b"].disk.objects.marks() == [mark]
+
+    simulate(0, "a", story)

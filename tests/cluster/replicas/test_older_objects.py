@@ -2,10 +2,13 @@
 
 import asyncio
 import shutil
+import sqlite3
 from contextlib import closing
 
 import pytest
+from msgspec import msgpack
 from replica_rig import ALONE
+from xxhash import xxh3_64_digest
 
 from hedgerow.cluster.replicas.catalog_file import CatalogFile
 from hedgerow.cluster.replicas.disk import Disk
@@ -91,3 +94,17 @@ def test_a_keeper_that_dies_as_it_takes_notes_keeps_its_catalog(node, monkeypatc
 
     with started(node) as catalog:
         assert catalog.summary.followed == PAST_IT
+
+
+def test_the_catalog_of_an_earlier_release_is_made_again(node):
+    asyncio.run(Disk(node).objects.put(NAME, b"clip"))
+    with started(node) as catalog:
+        catalog.scan(ALONE, {})
+    with closing(sqlite3.connect(Disk(node).catalog)) as db, db:
+        name, summary = bytes.fromhex(NAME), msgpack.encode({"id": "0" * 32, "layout": ""})
+        db.execute("UPDATE batches SET data = ?, checksum = ?", [name, xxh3_64_digest(name, 1)])
+        db.execute("UPDATE summary SET data = ?, checksum = ?", [summary, xxh3_64_digest(summary)])
+
+    with started(node) as catalog:
+        catalog.scan(ALONE, {})
+        assert unpack(catalog.entries(1)) == [NAME]

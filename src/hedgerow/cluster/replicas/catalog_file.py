@@ -19,7 +19,7 @@ from hedgerow.errors import Unavailable
 
 BATCH_NAMES = 4096
 _EDITION = 1
-"""It seeds the summary's checksum, so the catalog of an earlier release is made again."""
+"""It seeds the checksums, so the catalog of an earlier release is made again."""
 
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -77,7 +77,7 @@ class Reading:
 
     def saved_summary(self) -> Summary:
         data, checksum = self._db.execute("SELECT data, checksum FROM summary").fetchone() or (None, None)
-        return msgspec.msgpack.decode(_verified(_EDITION, data, checksum), type=Summary)
+        return msgspec.msgpack.decode(_verified(0, data, checksum), type=Summary)
 
     def entries(self, epoch: int) -> Entries:
         """In no order."""
@@ -135,7 +135,7 @@ class CatalogFile(Reading):
 
     def save(self, *, durably: bool = False) -> None:
         data = msgspec.msgpack.encode(self.summary)
-        self._db.execute("REPLACE INTO summary VALUES (0, ?, ?)", [data, xxh3_64_digest(data, _EDITION)])
+        self._db.execute("REPLACE INTO summary VALUES (0, ?, ?)", [data, _checksum(0, data)])
         self._db.commit()
         if durably:  # Syncing any commit syncs those before it.
             self._db.executescript(
@@ -205,11 +205,15 @@ class CatalogFile(Reading):
                 self._put(position, epoch, kept)
 
     def _put(self, position: int, epoch: int, names: Entries) -> None:
-        row = position, epoch, (data := names.tobytes()), xxh3_64_digest(data, position)
+        row = position, epoch, (data := names.tobytes()), _checksum(position, data)
         self._db.execute("REPLACE INTO batches VALUES (?, ?, ?, ?)", row)
 
 
+def _checksum(position: int, data: bytes) -> bytes:
+    return xxh3_64_digest(data, _EDITION << 56 | position)
+
+
 def _verified(position: int, data: object, checksum: object) -> bytes:
-    if not isinstance(data, bytes) or xxh3_64_digest(data, position) != checksum:
+    if not isinstance(data, bytes) or _checksum(position, data) != checksum:
         raise sqlite3.DatabaseError("a checksum does not match")
     return data

@@ -43,6 +43,8 @@ LATE_SECONDS = 3 * BACKLOG_SECONDS
 """A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
 STALLED_SECONDS = 4
 """A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
+GONE_SECONDS = 20
+"""A machine that the map calls dead or retiring is gone once it has been silent for this long."""
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 CATCH_UP_POLLS_A_SECOND = 40
@@ -62,7 +64,7 @@ class Source:
     kept: Cursor
     """Where to go on from after a start."""
     feed_id: bytes = b""
-    answers: bool = True
+    silent_since: float | None = None
     is_whole: bool = False
     lacking: set[str] = field(default_factory=set)
     scans_when_first_seen: dict[bool, int] = field(default_factory=dict)
@@ -70,6 +72,13 @@ class Source:
     drained_at_scans: int = -1
     idle_since: float | None = None
     """Since when it has answered, with nothing new."""
+
+    @property
+    def answers(self) -> bool:
+        return self.silent_since is None
+
+    def is_long_silent(self) -> bool:
+        return self.silent_since is not None and time.monotonic() - self.silent_since > GONE_SECONDS
 
     def is_worth_awaiting(self) -> bool:
         """One whose disk is read-only answers for ever, and saves no scan. Not to wait costs only extra copies."""
@@ -158,12 +167,26 @@ class Follower:
         return self._are_enough(drained, self._drained(while_whole=True))
 
     def _are_enough(self, heard: Collection[str], whole: Collection[str]) -> bool:
-        """What we acknowledged reached f other zones too. So one of them still has it, and so do any that are whole."""
+        """What we acknowledged reached f other zones too. So one of them still has it, and so do any that are whole.
 
-        def count_unheard(layout: Layout, ids: Collection[str]) -> int:
-            return len(unheard(self._map, layout, ids) - {self._map.zones()[self._me]})
+        Machines that are gone count as empty, as far as the promise covers their loss. Otherwise those that restart
+        beside one would never be whole, and it could never be moved from. Only an operator can give up all f.
+        """
+        states = {it.id: it.state for it in self._map.machines}
+        gone = [it.node.id for it in self.sources if it.is_long_silent()]
+        dead, retiring = ({id for id in gone if states[id] == state} for state in ("dead", "retiring"))
 
-        return all(not count_unheard(it, heard) or count_unheard(it, whole) < it.f for it in self._layouts())
+        def is_enough_in(layout: Layout) -> bool:
+            def without(*ids: Collection[str]) -> int:
+                return len(unheard(self._map, layout, set[str]().union(*ids)) - {self._map.zones()[self._me]})
+
+            return (
+                without(whole) < layout.f
+                or (without(heard) < layout.f and not without(heard, retiring, dead))
+                or (without(heard) <= layout.f and not without(heard, retiring))
+            )
+
+        return all(map(is_enough_in, self._layouts()))
 
     async def _fetch_spares(self) -> bool:
         """Fetch our fragment of each object that is not covered without it. False if it must be tried again.
@@ -228,10 +251,10 @@ class Follower:
             )
             page = await FEED.call(self._peers, source.node, request)
         except Unavailable:
-            source.answers, source.idle_since = False, None
+            source.silent_since, source.idle_since = source.silent_since or time.monotonic(), None
             source.lacking.clear()
             raise
-        source.answers, source.is_whole = True, page.whole
+        source.silent_since, source.is_whole = None, page.whole
         source.idle_since = None if page.entries or page.more else source.idle_since or time.monotonic()
         if page.cursor.feed_id != source.feed_id:
             source.feed_id, source.drained_at_scans = page.cursor.feed_id, -1

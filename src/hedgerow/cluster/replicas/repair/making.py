@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import FETCH, SKIM
+from hedgerow.cluster.replicas.messages import FETCH, SKIM, Reports
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.repair.census import unheard
 from hedgerow.cluster.replicas.repair.plans import decoding
@@ -22,6 +22,7 @@ from hedgerow.storage.objects import Bytes, Damaged, epoch_of, is_intact
 from hedgerow.util.tasks import map_limited, offload
 
 _SINGLE_READS_AT_ONCE = 4
+_LOOK_SECONDS = 30
 
 
 @dataclass(slots=True)
@@ -65,7 +66,15 @@ class Maker:
         """Those whose last fetch failed are asked last."""
 
     async def look(self, map: Map, names: list[str]) -> dict[str, Sighting]:
-        replies = await self.stragglers.each(SKIM, [self._peers.live.node(id) for id in map.zones()], names)
+        nodes, replies = [self._peers.live.node(id) for id in map.zones()], dict[str, Reports]()
+
+        def note(so_far: Mapping[str, Reports]) -> bool:
+            replies.update(so_far)
+            return False
+
+        with suppress(TimeoutError):  # However few answer, their objects need not wait for the rest.
+            async with asyncio.timeout(_LOOK_SECONDS):
+                replies |= await self.stragglers.each(SKIM, nodes, names, note)
         whole = {id for id, reply in replies.items() if reply.whole_at is not None}
         sightings = [Sighting({}, [], False, whole) for _ in names]
         for id, reply in replies.items():

@@ -19,7 +19,7 @@ import numpy as np
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
-from hedgerow.cluster.replicas.messages import STATUS, NodeStatus, Walked
+from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, NodeStatus, Walked
 from hedgerow.cluster.replicas.names import (
     END,
     NAME,
@@ -50,6 +50,8 @@ BATCHES_AT_ONCE = 3
 BUSY_REST_RATIO = 1
 """While users put or read, it places one batch at a time, and rests this many times as long after each."""
 REST_SECONDS = 1.0
+IDLE_REST_RATIO = 20
+LONGEST_REST_SECONDS = 20
 POLL_SECONDS = 0.2
 POLLS_A_SECOND = 30
 LAGGARD_SECONDS = 5
@@ -96,8 +98,8 @@ class Mover:
                 if len(map.layouts) > 1:
                     await self._walk(map)
                 else:
-                    await self._tidy(map)
-                    rest_seconds += (time.monotonic() - began) / 2
+                    ratio = 0.5 if await self._tidy(map) else IDLE_REST_RATIO
+                    rest_seconds += min(ratio * (time.monotonic() - began), LONGEST_REST_SECONDS)
             except Unavailable as error:
                 logger.debug("cannot move objects now: %s", error)
             with suppress(TimeoutError):
@@ -165,18 +167,27 @@ class Mover:
         self.passed = max(self.passed, end)
         if end == END:
             with suppress(InvalidInput):  # The voters or the index have yet to move.
-                await self._live.commit(changes.finished(map))
+                finished = changes.finished(map)
+                await self._pass_on_marks(map)
+                await self._live.commit(finished)
                 return
         if epoch_at(end) > max(map.watermark, 1) and (
             end == END or self._age_seconds(map) > WATERMARK_SECONDS
         ):
             await self._live.commit(changes.advanced(map, epoch_at(end)))
 
-    async def _tidy(self, map: Map) -> None:
-        """It leaves an object until all that are to own it are up."""
+    async def _pass_on_marks(self, map: Map) -> None:
+        """An idle store is not stamped again, and its marks must not leave with the machines that had them."""
+        marks = await self._maker.stragglers.each(MARKS, [self._live.node(id) for id in map.zones()], None)
+        unmarked = [self._live.node(id) for id, listed in marks.items() if not listed.found]
+        for mark in sorted({mark for listed in marks.values() for mark in listed.found}):
+            await self._maker.stragglers.each(PUT_MARK, unmarked, mark)
+
+    async def _tidy(self, map: Map) -> bool:
+        """It leaves an object until all that are to own it are up. False if it left them all."""
         if not (epochs := await self._catalog.call(Catalog.misplacing)):
-            return
-        layout, team = map.layout, await self._team(map)
+            return False
+        layout, team, has_tried = map.layout, await self._team(map), False
         away = [positions(layout, id) for id in layout.machines if id not in team]
         first_away = np.min([positions(layout), *away], axis=0)
         for epoch in epochs:
@@ -184,6 +195,8 @@ class Mover:
             ks = np.where(are_long(entries), layout.k, np.minimum(ks_of(entries), layout.k))
             due = entries[first_away[slots_of(entries)] >= np.maximum(ks + layout.f, LEAST_OWNERS)]
             await map_limited(lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE)
+            has_tried |= len(due) > 0
+        return has_tried
 
     async def _place(self, map: Map, team: Collection[str], entries: Entries) -> set[str]:
         async with self._busy_turn if self._placer.are_users_busy else nullcontext():
