@@ -133,18 +133,6 @@ def test_only_a_historys_folder_is_read_for_others(zone):
         asyncio.run(READ.call(zone, zone.node("node0"), (f"../index/{folder}", extent, 0)))
 
 
-def test_the_files_of_0_6_0_are_used_where_they_lie(zone):
-    async def main():
-        folders.remove(zone.node("node0"))
-        await zone.log.check(Shard(zone.folder / "node0/index" / HISTORY, zone.log), SEGMENTS)
-        await settled()
-        zone.shards, zone.down = {}, {"node1"}
-        await zone.start(1)
-        assert await zone.check() == set()
-
-    asyncio.run(main())
-
-
 @pytest.mark.parametrize("trouble", ["down", "damage", "another history"])
 def test_what_cannot_be_copied_is_read_from_the_log(zone, trouble):
     async def main():

@@ -28,7 +28,7 @@ class Fitness(NamedTuple):
 def planned(map: Map, fitness: Fitness) -> Shares:
     """Holders stay, unless they are unsteady or another machine is clearly better."""
     fit = [it for it in map.machines if it.state == "active" and (it.storage or it.id in fitness.marked)]
-    fit.sort(key=lambda it: (it.zone, it.id in map.voters))  # The first zones have the files of 0.6.0.
+    fit.sort(key=lambda it: it.id in map.voters)
     zones = {it.id: it.zone for it in fit if it.id not in fitness.absent}
     steady = [id for id in zones if id not in fitness.unsteady]
     # A new division takes longer than one copy does, so it waits until every holder is well.
