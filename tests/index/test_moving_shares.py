@@ -8,7 +8,7 @@ import pytest
 from index_world import simulator
 
 from hedgerow.cluster.indexing import ShardServer, copying
-from hedgerow.cluster.map import shares
+from hedgerow.cluster.map import changes, shares
 from hedgerow.errors import Unavailable
 from hedgerow.index.shard import Shard
 
@@ -68,6 +68,31 @@ async def grow_and_shrink(network):
 
 def test_shares_spread_over_new_machines_and_leave_retiring_ones_with_no_pause(simulate):
     simulate(grow_and_shrink, zones=(1, 1, 1))
+
+
+def test_machines_that_were_slow_to_start_get_shares_once_they_have_joined(simulate):
+    async def story(network):
+        await begin(network)
+        for state, seconds in ("joining", 30), ("active", 8):
+            for name in "d0", "e0", "f0":
+                network.set_state(name, state)
+                if state == "active":
+                    network.boot(name)
+            await asyncio.sleep(seconds)
+        assert len({id for it in network.map.index for id in it.holders}) == 6
+
+    simulate(story, zones=(1, 1, 1))
+
+
+def test_a_warden_that_hears_only_a_minority_gives_it_nothing(simulate):
+    async def story(network):
+        network.stored.map = first = changes.with_voters(network.map, network.machines)
+        await begin(network)
+        network.delays = dict.fromkeys(["a0", "b0", "c0", "d0"], 2)
+        await asyncio.sleep(40)
+        assert network.map == first
+
+    simulate(story, zones=[1] * 7)
 
 
 def test_two_failures_cause_no_pause_and_nor_do_two_more_soon_after(simulate):

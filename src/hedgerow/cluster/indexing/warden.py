@@ -73,11 +73,12 @@ class Warden:
     async def _step(self, is_starting: bool) -> None:
         self._ends.append(await self._logged())
         self._rounds += 1
-        nodes = self._live.nodes
+        machines = self._live.map.machines
+        nodes = {it.id: self._live.node(it.id) for it in machines if it.state not in ("joining", "retired")}
         watched = self._watched = {id: self._watched.get(id) or _Watched() for id in nodes}
         await asyncio.gather(*(self._watch(nodes[id], it) for id, it in watched.items()))
         unheard = [it for it in watched.values() if it.is_marked is None]
-        if nodes.keys() != self._live.nodes.keys() or any(is_starting or not it.is_absent for it in unheard):
+        if machines != self._live.map.machines or any(is_starting or not it.is_absent for it in unheard):
             return
         old = self._live.map
         fitness = shares.Fitness(
@@ -86,6 +87,8 @@ class Warden:
             {id for id, it in watched.items() if it.steady_rounds < _STEADY_ROUNDS},
             any(share.slots in watched[id].cramped for share in old.index for id in share.holders),
         )
+        if 2 * sum(id in fitness.absent for id in old.voters) > len(old.voters):
+            return  # The journal has a quorum, so the trouble is here.
         new = shares.stepped(
             old, fitness, lambda id, slots: watched[id].positions.get(slots, -1) >= self._ends[0]
         )
