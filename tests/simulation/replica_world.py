@@ -72,8 +72,13 @@ class Machine:
 
     def spawn(self, work):
         self._tasks.add(task := asyncio.ensure_future(work))
-        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._end)
         return task
+
+    def _end(self, task):
+        self._tasks.discard(task)
+        if not task.cancelled() and not isinstance(task.exception(), Unavailable | OSError | None):
+            self.world.bugs.append(task.exception())
 
     async def crash(self):
         self.handlers = None
@@ -195,8 +200,6 @@ class Peers:
         if handling.cancelled():
             return fail(Unavailable("it closed the connection"))
         error = handling.exception()
-        if error and not isinstance(error, Unavailable | OSError):
-            world.bugs.append(error)
         if await travel(self._machine, 0 if error else len(joined(handling.result()))):
             if error:
                 fail(error if isinstance(error, Absent) else Unavailable(str(error)))

@@ -220,3 +220,14 @@ def test_the_marks_outlast_every_machine_that_had_them():
         assert await world.machines["b"].disk.objects.marks() == [mark]
 
     simulate(0, "a", story)
+
+
+def test_an_object_is_recoded_though_only_its_holders_have_noted_a_deletion():
+    async def story(world):
+        storm = await filled(world)
+        for machine in storm.machines:
+            machine.disk._note_deleted(sorted(machine.held()))
+        world.change(changes.reshaped)
+        await storm.until(storm.is_settled, 30)
+
+    simulate(0, FIVE, story, SMALL_PIECES)

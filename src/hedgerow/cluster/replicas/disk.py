@@ -59,6 +59,7 @@ DELETIONS_KEPT_SECONDS = 30 * 86400
 WEIGHING_SECONDS = 0.25
 STORING_SECONDS = 10
 """A deletion waits this long for copies that repair is storing. If they come later, they are garbage again."""
+_JOINED_BYTES = 64 << 10
 MOST_VANISHED = 1000
 """Of more copies than this, a sample shows whether others have them."""
 
@@ -194,10 +195,9 @@ class Disk:
             deleted = await asyncio.to_thread(lambda: set[str]().union(*map(self.deleted, epochs)))
             deleted.difference_update(undeletes)
             kept = {key: data for key, data in objects.items() if name_of(key) not in deleted}
-            if replaces:
-                await asyncio.gather(*map(self.objects.put, kept, kept.values()))
-            else:
-                await self.objects.put_new(kept)
+            small = {key: data for key, data in kept.items() if not replaces and len(data) < _JOINED_BYTES}
+            rest = (self.objects.put(key, data) for key, data in kept.items() if key not in small)
+            await asyncio.gather(self.objects.put_new(small), *rest)
 
     async def delete(self, names: Sequence[str]) -> None:
         """Note the names first, so that the keeper never takes their going for a loss, nor brings them back."""

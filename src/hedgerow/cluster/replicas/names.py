@@ -18,13 +18,12 @@ ENTRY, KEY, ENCODING, NAME = (np.dtype(f"S{size}") for size in (28, 26, 25, 24))
 """An entry, and its starts: the key, the name with its k, and the name."""
 END = b"\xff" * NAME.itemsize
 """It sorts after every entry."""
-BATCH_BYTES = 16 << 20
+BATCH_BYTES = 4 << 20
 
 _FIELDS = np.dtype(
     [("epoch", ">u4"), ("start", ">u2"), ("rest", "V18"), ("k", "u1"), ("number", "u1"), ("units", ">u2")]
 )
 _UNIT_BYTES = 4096
-_LEAST_COST_BYTES = 8 << 10
 _WHOLE = bytes(WHOLE).hex()
 
 
@@ -91,7 +90,7 @@ def by_epoch(entries: Entries) -> list[tuple[int, Entries]]:
 
 def batches(entries: Entries) -> list[Entries]:
     """Runs of entries whose whole objects are about `BATCH_BYTES` together."""
-    starts = np.cumsum(sizes := np.maximum(lengths_of(entries) * ks_of(entries), _LEAST_COST_BYTES)) - sizes
+    starts = np.cumsum(sizes := lengths_of(entries) * ks_of(entries)) - sizes
     return np.split(entries, np.flatnonzero(np.diff(starts // BATCH_BYTES)) + 1) if len(entries) else []
 
 

@@ -55,12 +55,17 @@ class Placer:
             for id, all_held in sightings[name].holdings.items() if plan.is_final else ():
                 surplus[id] += [key_of(name, held) for held in all_held if held != plan.kept.get(id)]
         stored, digests = await offload(sum(len(it) for it in objects.values()), _made, objects, kept)
-        undeletes = [name for name in objects if sightings[name].is_deleted]
+        undeletes = [name for name in objects if name in self._seen_deleted]
         await self._give(lacking, stored, undeletes, replaces=False)
         if wrong := await self._read_back(map, kept, digests):
             await self._give(wrong, stored, undeletes, replaces=True)
             wrong = await self._read_back(map, kept, digests)
-        later.update(name_of(key) for keys in wrong.values() for key in keys)
+        for name in undeletes:
+            self._seen_deleted.pop(name, None)
+        # A holder's note of a deletion shows only in that it refuses a gift.
+        refused = {name_of(key): time.monotonic() for keys in wrong.values() for key in keys}
+        self._seen_deleted.update(refused)
+        later.update(refused)
         await self._drop(
             map, {id: [it for it in keys if name_of(it) not in later] for id, keys in surplus.items()}
         )
@@ -70,7 +75,11 @@ class Placer:
         now, seen = time.monotonic(), self._seen_deleted
         if seen and now - next(reversed(seen.values())) > 1000 * DELETION_SECONDS:
             seen.clear()
-        noted = (name for name, it in sightings.items() if it.is_deleted and plans.decoding(it.holdings))
+        noted = (
+            name
+            for name, it in sightings.items()
+            if name in seen or (it.is_deleted and plans.decoding(it.holdings))
+        )
         return {name for name in noted if now - seen.setdefault(name, now) < DELETION_SECONDS}
 
     async def _give(
