@@ -1,6 +1,6 @@
 """Cold objects: the parts of uploads. They outweigh all else, and nobody waits to read them.
 
-A node writes them past the page cache, where they would cost a fresh page for each 4 KiB, and evict what is read.
+A node writes their files past the page cache, where they would cost fresh pages, and evict what is read.
 See `journal/writing-audio.md`.
 """
 
@@ -39,6 +39,10 @@ def putting_cold(is_on: bool = True) -> Iterator[None]:
         _is_cold.reset(token)
 
 
+def step_bytes(is_shared: bool) -> int:
+    return SHARED_STEP_BYTES if is_shared else STEP_BYTES
+
+
 def write_start(descriptor: int, data: memoryview, is_shared: bool) -> int:
     """Write the start of a new file directly, as far as the file system lets it. Returns the count of bytes.
 
@@ -49,7 +53,7 @@ def write_start(descriptor: int, data: memoryview, is_shared: bool) -> int:
     flags, written = fcntl.fcntl(descriptor, fcntl.F_GETFL), 0
     end = (len(data) // CACHED_BYTES - 1) * CACHED_BYTES
     while written < end:
-        step = _own.aligned[: min(end - written, SHARED_STEP_BYTES if is_shared else STEP_BYTES)]
+        step = _own.aligned[: min(end - written, step_bytes(is_shared))]
         step[:] = data[written : written + len(step)]
         try:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)

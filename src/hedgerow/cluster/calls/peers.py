@@ -17,11 +17,14 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
+from hedgerow.storage.cold import is_cold
 from hedgerow.storage.hedging import first_answer
 from hedgerow.util.tasks import spawn
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
+_COLD_BULK_BYTES = 32 << 10
+"""The fragments of audio are smaller, and come by the hundred."""
 _BEHIND_SECONDS = 0.1
 AVOIDED_SECONDS = 10
 
@@ -143,7 +146,8 @@ class Peers:
 
     def _link(self, node: Node, role: Role, body: Body) -> Link:
         # The journal's batches must keep their order, so they share one connection whatever their size.
-        key = node.id, node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
+        is_bulk = size_of(body) > (_COLD_BULK_BYTES if is_cold() else BULK_BYTES) and role != "journal"
+        key = node.id, node.host, node.ports[role], is_bulk
         link = self._links.get(key)
         if link is None:
             if role == "index" and not self.live.nodes.get(node.id, node).index:

@@ -1,8 +1,8 @@
-"""The cluster's own object store: copies in different zones, acknowledged by a majority of zones.
+"""The cluster's own object store: copies or fragments in different zones, enough to outlast any minority.
 
-`store` puts and gets, through `writing` and `reading`. A name's `placement` gives its owners, and writers choose
-names by the machines' `load`. `handlers` serves a node's `disk`. The `keeper` lists that disk in a `catalog`,
-publishes it as a `feed`, and repairs it by `following` the feeds of the others and `fetching` what it lacks.
+`store` puts through `writing`, where a name's `placement` gives its owners, and names are chosen by `load`. It gets
+through `reading`: a `search` decides whom to ask, `asking` calls them, and an `inquiry` asks everyone.
+`handlers` serves a node's `disk`, through its `holder`. `repair` makes each disk as the map wants it.
 """
 
 from hedgerow.cluster.replicas.handlers import blob_handlers

@@ -57,12 +57,18 @@ T = TypeVar("T")
 _Read: TypeAlias = tuple[str, int, int | None]
 
 
+class _Kind(NamedTuple):
+    epoch: int
+    uses_reserve: bool
+    is_cold: bool
+
+
 class _Put(NamedTuple):
     name: str
     data: Bytes
     stored: asyncio.Future[None]
-    kind: tuple[int, bool]
-    """Its epoch, and whether it may use the reserve. One write has puts of one kind."""
+    kind: _Kind
+    """One write has puts of one kind."""
 
 
 def keys_in(kept: NDArray[np.void]) -> list[str]:
@@ -89,7 +95,7 @@ class LoggedObjects(FolderObjects):
         self._on_doubt = on_doubt
         self.changes = Changes(self.path)
         self._waiting: list[_Put] = []
-        self._is_appending = False
+        self._is_appending = self._was_cold = False
         self._cold_turns, self._shared_turn = asyncio.Semaphore(cold.WRITES_AT_ONCE), asyncio.Lock()
         self._shared_until = 0.0
         self._views: dict[int, View] = {}
@@ -106,8 +112,9 @@ class LoggedObjects(FolderObjects):
         if len(data) > records.LARGEST_BYTES or super().holds(name):
             return spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data))
         loop = asyncio.get_running_loop()
-        stored, self._shared_until = loop.create_future(), monotonic() + cold.SHARED_SECONDS
-        self._waiting.append(_Put(name, data, stored, (epoch_of(name), reserve_is_open())))
+        if not (kind := _Kind(epoch_of(name), reserve_is_open(), cold.is_cold())).is_cold:
+            self._shared_until = monotonic() + cold.SHARED_SECONDS
+        self._waiting.append(_Put(name, data, stored := loop.create_future(), kind))
         if not self._is_appending:
             self._is_appending = True
             loop.call_soon(self._append_next)
@@ -251,15 +258,24 @@ class LoggedObjects(FolderObjects):
         async with self._cold_turns, self._shared_turn if self._is_shared() else nullcontext():
             await super().put(name, data)
 
+    def _next_batch(self) -> list[_Put]:
+        """The puts that wait, of the oldest one's kind. But cold ones go in steps, and let the others in between."""
+        waiting, batch, self._waiting = self._waiting, list[_Put](), []
+        kind = next((put for put in waiting if not (self._was_cold and put.kind.is_cold)), waiting[0]).kind
+        room, self._was_cold = cold.step_bytes(self._is_shared()), kind.is_cold
+        for put in waiting:
+            if room > 0 and len(batch) < RECORDS_A_WRITE and put.kind == kind:
+                batch.append(put)
+                room -= len(put.data) * kind.is_cold
+            else:
+                self._waiting.append(put)
+        return batch
+
     def _append_next(self) -> None:
-        """Write the puts that wait, of the oldest one's kind."""
         if not self._waiting:
             self._is_appending = False
             return
-        waiting, batch, self._waiting = self._waiting, list[_Put](), []
-        epoch, uses_reserve = kind = waiting[0].kind
-        for put in waiting:
-            (batch if len(batch) < RECORDS_A_WRITE and put.kind == kind else self._waiting).append(put)
+        epoch, uses_reserve, _ = (batch := self._next_batch())[0].kind
         parts = records.frames(epoch, [(hash_of(put.name), put.data) for put in batch])
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
@@ -294,7 +310,7 @@ class LoggedObjects(FolderObjects):
             cause = os.strerror(-written) if written < 0 else _TORN
             error = Unavailable(f"cannot write objects in {self.path}: {cause}")
             spawn(self._answer_after(partial(self._doubt, [put.name for put in batch]), batch, error))
-        elif self.changes.is_noted(batch[0].kind[0]):
+        elif self.changes.is_noted(batch[0].kind.epoch):
             self._answer(batch, None)
         else:
             spawn(self._answer_after(self.changes.note, batch, None))
@@ -303,7 +319,7 @@ class LoggedObjects(FolderObjects):
         self, step: Callable[[int], None], batch: list[_Put], error: Exception | None
     ) -> None:
         try:
-            await self._in_thread("write", partial(step, batch[0].kind[0]))
+            await self._in_thread("write", partial(step, batch[0].kind.epoch))
         except Exception as failure:
             error = error or failure
         self._answer(batch, error)
