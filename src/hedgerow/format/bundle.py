@@ -14,11 +14,13 @@ import numpy.typing as npt
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest
 
+from hedgerow.format import _scattered
 from hedgerow.format.claims import I64
 from hedgerow.storage.objects import Bytes, Span, object_name
 
 PAGE_ENTRIES = 2048
 PAGE_BYTES = 64 << 10
+_ZSTD = pa.Codec("zstd")
 
 PAGE = np.dtype(
     [
@@ -141,9 +143,9 @@ def decode_pages(schema: pa.Schema, pages: Directory, data: Bytes) -> list[Entri
     decoded = []
     for low, _, start, middle, stop, _ in pages.tolist():
         values = pa.ipc.read_record_batch(buffer[middle - first : stop - first], schema)
-        packed = buffer[start - first : middle - first]
-        planes = pa.decompress(packed[4 : 4 + int.from_bytes(packed[:4], "little")], 16 * len(values), "zstd")
-        columns = np.frombuffer(planes, np.uint8).reshape(2, 8, -1).transpose(0, 2, 1)
-        steps, numbers = np.ascontiguousarray(columns).view(np.int64).reshape(2, -1)
-        decoded.append(Entries(np.cumsum(steps) + low, numbers, values))
+        packed = memoryview(data)[start - first : middle - first]
+        frame = packed[4 : 4 + int.from_bytes(packed[:4], "little")]
+        planes = _ZSTD.decompress(frame, 16 * len(values), asbytes=True)
+        both = np.frombuffer(_scattered.join_planes(planes, low), np.int64)
+        decoded.append(Entries(both[: len(values)], both[len(values) :], values))
     return decoded

@@ -12,6 +12,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.format import _scattered
 from hedgerow.format.claims import (
     I64,
     POSITION_BITS,
@@ -28,6 +29,8 @@ from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
 from hedgerow.util.pace import pace
 
 _MATCHES_A_STEP = 1 << 20
+_ROWS_A_SCATTERED_MATCH = 8
+"""With fewer rows for each match, it is quicker to place each value than to sort the runs."""
 
 
 class Found(NamedTuple):
@@ -104,9 +107,9 @@ async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims])
     matches = await probe(engine, version, Claims(keys, details, exact=False))
     owners = (matches.queries // count).astype(np.uint16)
     order = np.argsort(owners, kind="stable")
-    matches = matches._replace(queries=matches.queries % count).take(order)
-    bounds = [0, *np.cumsum(np.bincount(owners, minlength=len(claims))).tolist()]
-    return [matches.take(slice(start, stop)) for start, stop in pairwise(bounds)]
+    bounds = owners[order].searchsorted(np.arange(len(claims) + 1, dtype=np.uint16)).tolist()
+    parts = (matches.take(order[start:stop]) for start, stop in pairwise(bounds))
+    return [part._replace(queries=part.queries - owner * count) for owner, part in enumerate(parts)]
 
 
 def met(matches: Matches) -> I64:
@@ -269,8 +272,11 @@ async def find_runs(
         ]
         return np.where(np.isin(found, others), -1, found)
 
-    matches, states = await _live(version, matches, wanted_kinds)
-    kinds = await engine.segments.kinds.get(matches.numbers())
+    states = await version.states(numbers := matches.holders())
+    if matches.twins.size or not (states & LIVE).all():
+        matches, states = await _live(version, matches, wanted_kinds)
+        numbers = matches.holders()
+    kinds = await engine.segments.kinds.get(numbers)
     met = {kind: engine.segments.kind(kind) for kind in np.flatnonzero(np.bincount(kinds)).tolist()}
     groups: dict[tuple[int, ...], list[str]] = {}
     for key in keys:
@@ -280,9 +286,15 @@ async def find_runs(
         groups.setdefault(holders, []).append(key)
     is_masked, found = (states & MASKED).any(), []
     for holders, group in groups.items():
-        runs = _runs(rows, matches if len(holders) == len(met) else matches.take(np.isin(kinds, holders)))
+        own = matches
+        if len(holders) < len(met):
+            own = matches.take(np.isin(matches.numbers(), numbers[np.isin(kinds, holders)]))
         if is_masked:
-            runs = await _held(version, runs)
+            runs = await _held(version, _runs(rows, own))
+        elif len(own.queries) * _ROWS_A_SCATTERED_MATCH > len(rows):
+            runs = Runs.of(np.frombuffer(_scattered.place(rows.masks, rows.before, *own[:3]), np.int64))
+        else:
+            runs = _runs(rows, own)
         if not with_removals and any(met[kind].is_removal for kind in holders):
             stored = runs.expanded(len(rows))
             runs = Runs.of(stored * await engine.segments.have_values(stored))

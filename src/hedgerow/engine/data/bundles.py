@@ -9,10 +9,10 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.data.rowset import RowSet, Runs, ranges
+from hedgerow.engine.data.rowset import RowSet, Runs
 from hedgerow.engine.data.segments import Segments, Types
 from hedgerow.errors import Unavailable
-from hedgerow.format import records
+from hedgerow.format import _scattered, records
 from hedgerow.format.bundle import (
     PAGE,
     Bundle,
@@ -53,20 +53,19 @@ class Bundles:
         changes = np.count_nonzero(numbers[1:] != numbers[:-1])
         if changes < max(_FEW_RUNS, int(runs.lengths.sum()) // _LONG_RUN):
             return await self._segments.gather(runs, len(within), types)
-        present, stored = ranges(runs.firsts, runs.lengths), ranges(runs.stored, runs.lengths)
-        rows, numbers = within.addresses[present], stored >> POSITION_BITS
-        sources = np.full(len(present), -1)
-        found = await self._near(producer, rows, types)
-        count = sum(len(each.rows) for each in found)
-        if count:
-            held = np.concatenate([each.rows for each in found])
-            at = np.searchsorted(rows, held).clip(max=len(rows) - 1)
-            hits = (rows[at] == held) & (numbers[at] == np.concatenate([each.numbers for each in found]))
-            sources[at[hits]] = np.flatnonzero(hits)
+        stored = runs.expanded(len(within))
+        present = np.flatnonzero(stored != 0)
+        found = await self._near(producer, within.addresses[present], types)
+        if count := sum(len(each.rows) for each in found):
+            held = (np.concatenate([each[column] for each in found]) for column in (0, 1))
+            picked = _scattered.pick(within.words, within.masks, within.before, stored, *held)
+            sources = np.frombuffer(picked, np.int64)[present]
+        else:
+            sources = np.full(len(present), -1)
         left = np.flatnonzero(sources < 0)
         if len(left) > _FEW_RUNS:
             self.on_miss()
-        rest = await self._segments.take(stored[left], types)
+        rest = await self._segments.take(stored[present[left]], types)
         sources[left] = np.arange(count, count + len(left))
         picks = Runs(present, sources, np.ones(len(present), np.int64))
         columns = {}
@@ -101,7 +100,9 @@ class Bundles:
                 logger.info("a bundle of %r cannot be read: %s", producer, error)
                 self._lists.discard(_list_key(producer))
                 return []
-            return [page.slice(*page.rows.searchsorted((low, high + 1)).tolist()) for page in pages]
+            for end in {0, len(pages) - 1} if pages else ():
+                pages[end] = pages[end].slice(*pages[end].rows.searchsorted((low, high + 1)).tolist())
+            return pages
 
         sources = [
             (bundle, part)

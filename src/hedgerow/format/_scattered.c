@@ -1,0 +1,114 @@
+/* The steps of a scan that are taken for each scattered value. See _scattered.pyi. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+typedef uint64_t u64;
+
+#define POSITION_BITS 16
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+
+/* An array of 64-bit words, with any step and alignment. The call's arguments keep it alive. */
+typedef struct { char *first; Py_ssize_t step; size_t count; } Words;
+
+static int as_words(PyObject *array, Words *words) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(array, &view, PyBUF_STRIDES) < 0) return 0;
+    int fits = view.ndim == 1 && view.itemsize == 8;
+    if (fits) *words = (Words){view.buf, view.strides[0], view.shape[0]};
+    else PyErr_SetString(PyExc_ValueError, "this takes lists of 64-bit words");
+    PyBuffer_Release(&view);
+    return fits;
+}
+
+static inline u64 at(Words words, size_t index) {
+    u64 word;
+    memcpy(&word, words.first + (Py_ssize_t)index * words.step, 8);
+    return word;
+}
+
+static PyObject *filled(size_t count, int byte) {
+    PyObject *result = count < PY_SSIZE_T_MAX / 8 ? PyByteArray_FromStringAndSize(NULL, 8 * count) : PyErr_NoMemory();
+    if (result) memset(PyByteArray_AS_STRING(result), byte, 8 * count);
+    return result;
+}
+
+static inline u64 *words_of(PyObject *result) { return (u64 *)PyByteArray_AS_STRING(result); }
+static PyObject *misfit(void) { return PyErr_Format(PyExc_ValueError, "these arrays do not fit each other"); }
+
+FOR_EACH_PROCESSOR static int place_all(Words masks, Words before, Words queries, Words details, Words addresses, u64 *stored) {
+    for (size_t i = 0, count = at(before, masks.count); i < queries.count; i++) {
+        u64 query = at(queries, i);
+        if (query >= masks.count) return 0;
+        for (u64 mask = at(masks, query), detail = at(details, i), left = detail & mask; left; left &= left - 1) {
+            u64 below = (left - 1) & ~left, row = at(before, query) + __builtin_popcountll(mask & below);
+            if (row >= count) return 0;
+            stored[row] = Py_MAX(stored[row], at(addresses, i) + __builtin_popcountll(detail & below));
+        }
+    }
+    return 1;
+}
+
+static PyObject *place(PyObject *self, PyObject *args) {
+    Words masks, before, queries, details, addresses;
+    if (!PyArg_ParseTuple(args, "O&O&O&O&O&", as_words, &masks, as_words, &before, as_words, &queries, as_words, &details,
+                          as_words, &addresses)) return NULL;
+    if (before.count != masks.count + 1 || details.count != queries.count || addresses.count != queries.count) return misfit();
+    PyObject *result = filled(at(before, masks.count), 0);
+    if (result && !place_all(masks, before, queries, details, addresses, words_of(result))) Py_SETREF(result, misfit());
+    return result;
+}
+
+FOR_EACH_PROCESSOR static void pick_all(Words words, Words masks, Words before, Words stored, Words rows, Words numbers, u64 *picks) {
+    for (size_t i = 0, query = 0; words.count && i < rows.count; i++) {
+        u64 word = at(rows, i) >> 6, bit = 1ULL << at(rows, i) % 64;
+        query += query + 1 < words.count && at(words, query) < word;
+        if (at(words, query) != word) {
+            query = 0;
+            for (size_t left = words.count, half; (half = left / 2); left -= half) query += at(words, query + half) <= word ? half : 0;
+        }
+        u64 mask = at(masks, query), row = at(before, query) + __builtin_popcountll(mask & (bit - 1));
+        if (at(words, query) == word && mask & bit && row < stored.count && at(stored, row) >> POSITION_BITS == at(numbers, i)) picks[row] = i;
+    }
+}
+
+static PyObject *pick(PyObject *self, PyObject *args) {
+    Words words, masks, before, stored, rows, numbers;
+    if (!PyArg_ParseTuple(args, "O&O&O&O&O&O&", as_words, &words, as_words, &masks, as_words, &before, as_words, &stored,
+                          as_words, &rows, as_words, &numbers)) return NULL;
+    if (words.count != masks.count || before.count != masks.count + 1 || rows.count != numbers.count) return misfit();
+    PyObject *result = filled(stored.count, 0xFF);
+    if (result) pick_all(words, masks, before, stored, rows, numbers, words_of(result));
+    return result;
+}
+
+FOR_EACH_PROCESSOR static void join_all(const uint8_t *restrict planes, size_t count, u64 *restrict words) {
+    for (size_t i = 0; i < count; i++)
+        for (int plane = 0; plane < 8; plane++) words[i] |= (u64)planes[plane * count + i] << 8 * plane;
+}
+
+static PyObject *join_planes(PyObject *self, PyObject *args) {
+    const uint8_t *planes;
+    Py_ssize_t bytes;
+    unsigned long long row;
+    if (!PyArg_ParseTuple(args, "y#K", &planes, &bytes, &row)) return NULL;
+    size_t count = bytes / 16;
+    PyObject *result = filled(2 * count, 0);
+    if (!result) return NULL;
+    u64 *words = words_of(result);
+    join_all(planes, count, words);
+    join_all(planes + 8 * count, count, words + count);
+    for (size_t i = 0; i < count; i++) words[i] = row += words[i];
+    return result;
+}
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS}, {NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scattered", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__scattered(void) { return PyModule_Create(&definition); }

@@ -1,0 +1,19 @@
+"""Each gives an array of `i64`. `words`, `masks` and `before` are those of a `RowSet`."""
+
+from typing import TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+
+_Words: TypeAlias = npt.NDArray[np.int64] | npt.NDArray[np.uint64]
+
+def place(masks: _Words, before: _Words, queries: _Words, details: _Words, addresses: _Words, /) -> bytearray:
+    """For each row, the highest address at which these matches have a value for it, or 0."""
+
+def pick(
+    words: _Words, masks: _Words, before: _Words, stored: _Words, rows: _Words, numbers: _Words, /
+) -> bytearray:
+    """For each row, an entry of a bundle that is for it and for the segment in which it is `stored`, or -1."""
+
+def join_planes(planes: bytes, low: int, /) -> bytearray:
+    """The rows, and then the segments' numbers, of a page of a bundle."""
