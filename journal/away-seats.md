@@ -42,7 +42,7 @@ Adding old disks and vacancies to the model of seats gave 1.3 million states for
 Three changes made it useful. It starts after a given past, such as "vacated, away, seated again". Its check looks one whole election ahead. And it forgets who voted once a term is won.
 
 With three members, one more election and one harmed disk, no state is wrong after the pasts `n`, `v`, `va`, `vas` and `vasv`, which have 17,000 to 114,000 each. Nor is any after `va` with two harmed disks in turn.
-Five members did not finish in minutes, so those rest on the argument in `cluster/journal/consensus/replica.py`, and on the storms.
+Five members did not finish in minutes. [A coarser model](changing-voters.md#the-model) searches those.
 
 Our first storms had a cold start without a member in one run of ten, since their faults seldom let a leader last. With longer absences and fewer other faults it is four of ten, and only then did they catch the planted rules.
 3,000 further storms of three, five and seven members passed, 1,233 of them with such a cold start.

@@ -17,6 +17,8 @@ A silent zone keeps its seat. Otherwise an election among three of five would le
 
 ## Which machine is heard
 
+This part was replaced by [changing the voters](changing-voters.md). Seats are now by machine.
+
 Seats are safe whoever is heard, but two machines could take one in turns for ever. So `cluster/journal/machines.py` stays with a zone's machine until it is silent, and answers the other's greeting with its name. That one says so in `status`, and founds no etcd.
 
 A machine whose seat is out of date is heard only if the cluster file names it. That is how an old member is told from a new machine that the file does not know yet.

@@ -83,7 +83,9 @@ def test_a_home_that_was_away_comes_after_the_healthy_for_a_while(role, away, wa
     now = 1000.0
     monkeypatch.setattr(link, "monotonic", lambda: now)
     secrets.create(tmp_path / "secrets", ["127.0.0.1"])
-    back, gone, well = nodes = [SimpleNamespace(name=name, host=name, ports={role: 0}) for name in "abc"]
+    back, gone, well = nodes = [
+        SimpleNamespace(name=name, id=name, serial="", host=name, ports={role: 0}) for name in "abc"
+    ]
     peers = Peers(SimpleNamespace(secrets=tmp_path / "secrets", tls=False), well)
 
     async def main():

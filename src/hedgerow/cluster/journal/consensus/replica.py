@@ -16,14 +16,17 @@ emptied, damaged, or put back to last week while its process was not running.
    are not *away*, and a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
    that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
-6. A zone has one *seat*, since a machine that was replaced may run on beside its successor. A candidate takes the
+6. A member has one *seat*, since a machine that was cloned or moved may run on beside its successor. A candidate takes the
    latest seats of its reports, and gives a new one to each life that reported without it. A member keeps the seats of
    the term that it promised. Only the life in a seat is a voter, and only once it has synced an opening batch there.
 7. A member keeps its seat across a restart if a *witness*, outside its disk, holds every promise and acknowledgement
    that it has sent, and its files have them all. It is then as a member of Raft that has restarted.
 8. A leader makes the seat of a member that has gone *vacant*, by an election. Once that term's opening batch is
    committed, another marks the seat as away. A cold start skips a minority of members only if every intact report of
-   the others says that all of those are away.
+   the others, and the candidate's own, says that all of those are away.
+9. Majorities and "all" are of the *voters* that a journal last recorded, committed or not. A leader whose opening batch
+   is committed may win one more term, whose opening batch adds or removes one. A majority of the new voters, and any
+   that is added, have synced its last opening batch from their seats. Others, the *learners*, count for nothing.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
@@ -36,9 +39,9 @@ as Raft's do. In a cold start, every committed batch and every won term is known
 is not bad, and that one refuses a candidate that knows less.
 
 An earlier life that runs on can say new things too, but none counts. Its successor's seat was synced by a majority of
-the other zones, and every later quorum has the report of one of them. So no later candidate counts its vote, and it
+the other members, and every later quorum has the report of one of them. So no later candidate counts its vote, and it
 follows a later leader only with seats that say it is no voter. It can return only as a newcomer, which unseats the
-successor in the same way. If it stands for its zone in a cold start, its disk is an old one, and counts as bad.
+successor in the same way. If it stands for its member in a cold start, its disk is an old one, and counts as bad.
 
 A cold start that skips members still hears a majority, of which some are not bad, and each of those says that the
 skipped are away. So their vacancies were committed. The last of them was committed by the others alone, as was all
@@ -46,7 +49,16 @@ since, unless one was seated again. But the first such term was voted for by a m
 them that is not bad would know of it: only a later vacancy can take the place of that seat, and no mark of an earlier
 one. So every committed batch and won term is known to a majority that is all heard.
 
-Ticks, ranks and refusals only decide who tries, and when. `` checks a model of these rules exhaustively,
+When voters change, read "a majority" above as "at least half of the candidate's voters", which still meets each of
+their majorities, and outnumbers the bad. Take the first committed batch that a candidate lacks. It was committed under
+the candidate's voters, or a set one step from them: a second step waits for the first to commit, and a rival step for
+its own leader's opening batch. A majority of such a set is at least half of the candidate's. The same holds for the
+first term that seats a skipped member again, since that is later than the candidate's journal, or it would know.
+
+So the bad must be a minority of the candidate's voters, also if those are of the past. Three founders of nine, all on
+old disks, cannot tell by themselves. They wait if they hear of anything later: see `listening_ticks` and `floor`.
+
+Ticks, ranks and refusals only decide who tries, and when. `tests/consensus` checks models of these rules exhaustively,
 and this code in a simulator.
 """
 
