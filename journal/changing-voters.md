@@ -46,6 +46,7 @@ The storms, with a new goal about every second, found that a snapshot dropped th
 ## On real nodes
 
 Local one-core nodes, on four busy cores, took about 30 cycles a second while they grew from 3 to 5 to 9, and then retired two, the leader among them. No call failed, the trunk had each of the 1,082 rows once, and the slowest merge took 76 ms. That is one run, with no objects moved.
+A cluster of 0.6.0 was opened, grown from 3 to 5 and shrunk again in the same way, and its slowest merge took 99 ms.
 
 ## Limits
 

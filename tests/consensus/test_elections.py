@@ -88,3 +88,25 @@ def test_an_unfit_member_leads_if_no_other_can():
     world.serve(200)
     assert failover(world, "killed", 1) <= 200
     assert world.leaders() == [unfit]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_only_a_majority_and_one_get_each_batch_at_once_and_the_rest_soon_stand_in(seed):
+    world = Settled(seed, 9)
+    world.serve(300)
+    (leader,) = world.leaders()
+
+    def receivers():
+        world.run(200)
+        leader.member.commit({}, {"a": b"x"}, lambda _: None)
+        letters, write = leader.member.turn()
+        leader.writes.append(write)
+        world._begin_sync(leader)
+        return [world.nodes[name] for name, _ in letters]
+
+    prompt = receivers()
+    assert len(prompt) == 5
+    for node in prompt[:4]:
+        world.crash(node)
+    assert world.until_a_write() <= 150
+    assert sum(bool(node.member) for node in receivers()) == 4

@@ -22,6 +22,8 @@ _WINDOW_BYTES = 3 << 20
 AWAY_TICKS = 300
 """A silent member keeps its seat this long. Until then, it makes a majority from the moment that it is back."""
 _READY_TICKS = 3
+SPARE_PROMPT = 1
+"""How many voters beyond a majority get each batch at once. The rest get them at each tick."""
 
 
 @dataclass(slots=True)
@@ -49,6 +51,9 @@ class Leadership:
         self._voters = {name: _Progress(chain.tail, chain.tail) for name in voters}
         self._others = {name: progress for name, progress in self._voters.items() if name != me}
         self._learners: dict[str, _Progress] = {}
+        self._prompt = set(self._others)
+        self._mark, self._quickest = chain.tail, list[str]()
+        """The tail at the last tick, and the voters that have synced it since, in order."""
 
     def teach(self, names: Set[str]) -> None:
         """Those of them that are no voters get the committed batches, and count for nothing."""
@@ -83,6 +88,14 @@ class Leadership:
     def tick(self) -> None:
         for progress in (self._others | self._learners).values():
             progress.silence += 1
+        self.hurry()
+        count = self._majority - 1 + SPARE_PROMPT
+        self._prompt = set(self._quickest[:count] if len(self._quickest) >= count else self._others)
+        self._mark, self._quickest = self._chain.tail, []
+
+    def hurry(self) -> None:
+        """The next letters go to everyone."""
+        for progress in (self._others | self._learners).values():
             progress.is_due = True
 
     def silences(self) -> dict[str, int]:
@@ -116,6 +129,8 @@ class Leadership:
         if not ack.is_voter:
             return
         progress.round = max(progress.round, ack.round)
+        if sender in self._others and sender not in self._quickest and (ack.stored or BLANK) >= self._mark:
+            self._quickest.append(sender)
         if ack.stored and ack.stored > progress.stored:
             progress.stored = ack.stored
             held = sorted([each.stored for each in self._voters.values()])[-self._majority]
@@ -140,6 +155,9 @@ class Leadership:
             if missed := progress.stranded:
                 progress.stranded = None
                 letters.append((name, self._snapshot(missed)))
+            # One that is catching up cannot wait a tick for each message.
+            if not (progress.is_due or name in self._prompt or self._is_far_behind(progress)):
+                continue
             after = progress.sent if progress.sent in chain else chain.committed
             # One that alone had the batch which removes it could neither lead nor vote for another.
             end = chain.tail if name in self._others else chain.committed
@@ -161,6 +179,10 @@ class Leadership:
         position = self._chain.committed
         voters = self._chain.change_at(position).voters
         return Snapshot(self.term, missed.life, missed.committed, position, self._seats, voters=voters)
+
+    def _is_far_behind(self, progress: _Progress) -> bool:
+        chain = self._chain
+        return progress.sent in chain and chain.bytes_between(progress.sent, chain.tail) >= _APPEND_BYTES
 
     def _has_room(self, progress: _Progress) -> bool:
         chain = self._chain

@@ -16,7 +16,7 @@ emptied, damaged, or put back to last week while its process was not running.
    are not *away*, and a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
    that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
-6. A member has one *seat*, since a machine that was cloned or moved may run on beside its successor. A candidate takes the
+6. A member has one *seat*, since a machine that was cloned may run on beside its successor. A candidate takes the
    latest seats of its reports, and gives a new one to each life that reported without it. A member keeps the seats of
    the term that it promised. Only the life in a seat is a voter, and only once it has synced an opening batch there.
 7. A member keeps its seat across a restart if a *witness*, outside its disk, holds every promise and acknowledgement
@@ -219,6 +219,7 @@ class Replica:
     def resign(self) -> None:
         """Make way for any other member that can lead."""
         self._resigned_ticks = UNFIT_TICKS
+        self._send_the_rest()
         self._stand_anew()
 
     def allow(self, order: Order) -> None:
@@ -360,6 +361,13 @@ class Replica:
         elif leadership.leaving():
             self._stand()
 
+    def _send_the_rest(self) -> None:
+        """Before a term ends, so that any member can lead or follow the next."""
+        if self.leadership:
+            self.leadership.hurry()
+            letters = self.leadership.letters(self._own_round)
+            self._letters += [letter for letter in letters if isinstance(letter[1], Append)]
+
     def _stand_down(self) -> None:
         self.reign, self.leader, self.leadership, self.election = 0, None, None, None
 
@@ -432,6 +440,7 @@ class Replica:
     def _open_voting(self, election: Election) -> None:
         leap = _SALVAGE_LEAP if election.order.salvage else 1
         election.term, election.ticks = election.highest_promise() + leap, 0
+        self._send_the_rest()
         self.leadership, self.leader = None, self.me
         self._promise(election.term, election.seats())
         self._once_synced(self.me, Vote(election.term, self._life))
