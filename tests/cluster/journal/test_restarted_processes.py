@@ -42,7 +42,7 @@ async def test_whole_nodes_restart_beside_one_that_has_ended(rig, restarted, end
         os.kill(rig.pid("c", "journal"), signal.SIGKILL)
 
     async def know_that_it_is_away():
-        return all([(await rig.member(name)).away == ["zone3"] for name in "ab"])
+        return all([(await rig.member(name)).away == ["c"] for name in "ab"])
 
     await eventually(know_that_it_is_away)
     await rig.write(5)
