@@ -231,3 +231,18 @@ def test_an_object_is_recoded_though_only_its_holders_have_noted_a_deletion():
         await storm.until(storm.is_settled, 30)
 
     simulate(0, FIVE, story, SMALL_PIECES)
+
+
+@pytest.mark.parametrize("asks", ["get", "names"])
+def test_a_machine_that_has_yet_to_hear_of_newcomers_denies_nothing_that_only_they_hold(asks):
+    async def story(world):
+        world.map_lag, a = 1e4, world.machines["a"]
+        storm = await filled(world, 0)
+        await world.add("b c")
+        a.puts_wait_until = 1e4
+        await restart(world.machines["b"])
+        await storm.put(world.machines["b"])
+        [(name, data)] = storm.acknowledged.items()
+        assert await a.objects.get(name) == data if asks == "get" else await a.objects.names(1) == [name]
+
+    simulate(0, "a", story, [(Disk, "set_fence", lambda *_: None)])  # Its keeper has not heard either.

@@ -73,7 +73,14 @@ class Inquiry:
         replies = await self._stragglers.each(method, placement.nodes, names, are_enough)
         versions = {it.whole_at for it in replies.values() if it.whole_at is not None}
         findings = {name: finding(replies, at) for at, name in enumerate(names)}
-        if not all(it.is_readable for it in findings.values()):
+        if denied := [name for name, it in findings.items() if it.state in ("absent", "lost")]:
+            # A put may be on newcomers alone, of whom neither we nor those that answered have heard.
+            newest = None
+            with suppress(Unavailable):
+                versions.add(newest := (await self._live.fresh()).version)
+            if newest != placement.map.version:
+                findings |= {name: Finding("unknown", findings[name].found) for name in denied}
+        elif not all(it.is_readable for it in findings.values()):
             with suppress(Unavailable):
                 await self._live.at_least(max(versions, default=0))
         return findings, versions <= {placement.map.version}

@@ -160,7 +160,12 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def _list(self, method: Method[R, Listed[N]], request: R) -> list[N]:
         """During a move, an object may leave a machine that has yet to look for one that has looked already."""
+        is_fresh = False
+        with suppress(Unavailable):  # A put may be on newcomers alone.
+            is_fresh = bool(await self._peers.live.fresh())
         placement, replies = await self._ask_all(method, request, attrgetter("since"))
+        if not is_fresh:
+            return Partial(_union(placement, replies))
         if len(placement.map.layouts) == 1:
             return _union(placement, replies)
         again = await self._ask_all(method, request, attrgetter("since"))
@@ -189,8 +194,9 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
 
 def _both(one: list[N], other: list[N]) -> list[N]:
-    both = sorted({*one, *other})
-    return Partial(both) if isinstance(one, Partial) or isinstance(other, Partial) else both
+    both: list[N] = sorted(set(one).union(other))
+    is_partial = any(isinstance(it, Partial) for it in (one, other))
+    return Partial(both) if is_partial else both
 
 
 def _union(placement: Placement, replies: Mapping[str, Listed[N]]) -> list[N]:
