@@ -209,7 +209,9 @@ class Storm:
         self.harmed = {
             it
             for it in self.harmed & set(machines)
-            if it in self.away or not it.is_whole() or it.disk.wanted()
+            if it in self.away
+            or not it.is_whole()
+            or self.acknowledged.keys() & map(name_of, it.disk.wanted())
         }
         self.rotten = {
             it: rot for it, rot in self.rotten.items() if it in machines and self.is_rotten(it, *rot)

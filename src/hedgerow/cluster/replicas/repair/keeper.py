@@ -164,7 +164,7 @@ class Keeper:
 
     async def _mend_one(self, key: str) -> None:
         name, condition = name_of(key), await self._disk.verify(key)
-        if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
+        if condition != "good" and not await self._is_deleted(key):
             try:
                 data = await self._maker.reader.get(name, None)
             except Damaged:
@@ -188,6 +188,14 @@ class Keeper:
         self._disk.stop_wanting(key)
         self._beyond_repair.discard(key)
         self._torn.pop(key, None)
+
+    async def _is_deleted(self, key: str) -> bool:
+        """Once it cannot be read, another machine's note will do."""
+        if (name := name_of(key)) in self._disk.deleted(epoch_of(key)):
+            return True
+        return (
+            key in self._beyond_repair and (await self._maker.look(self._live.map, [name]))[name].is_deleted
+        )
 
     async def _review_losses(self) -> None:
         """Forget those that can be read again, are deleted, or were never published. `check` judges the rest."""
