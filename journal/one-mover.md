@@ -1,0 +1,50 @@
+# One mover
+
+**Problem.** In 0.6.0 an owner fetched copies, and a holder dropped its own once the owner had one. That cannot make a fragment, change k, or tell when a move has ended.
+[The internals](../docs/internals/repair.md) say what replaced it. The options below were reasoned, and only the chosen ones built.
+
+## Who does the work
+
+| option | why not, or why |
+| --- | --- |
+| Each new owner makes its own fragment | At 7+7, fourteen machines read each object. |
+| Each holder verifies before it drops its own | Eight holders of a copy would each read fourteen fragments. |
+| One machine walks all epochs | Its link is the limit. |
+| **Each machine places a share of the slots** | An object is read once, and written once. |
+
+A machine that lacks a fragment still asks for it, since it alone knows when it is whole. But the machine that lists the object makes the fragment, so k times the bytes do not come through one link.
+
+Three things differ from [the plan](coding-plan.md).
+
+- **Drops do not wait for the watermark.** That needs a second pass, and recoding a low k has no watermark at all. The price is that "absent" takes two rounds with the same answers.
+- **Reading back sends hashes.** The mover decodes from the parity in its memory, and each owner hashes what it reads from its own file. Fetching the fragments would send five times an object's size, and not three.
+- **No epoch is closed.** A fence on each disk, read after each write, covers restores and riding packs too. It must be on disk, since fronts write to their own machine with their own map.
+
+## Wrong guesses
+
+- **A move should end only when every owner has its fragment.** Then `replace` of one of three dead machines never ends. Asking only for coverage among the living would recode everything to a lower k, and back.
+  So machines that are away count, where the move does not change their positions, less the number of spares. Our first version forgot to subtract those.
+- **A newcomer is like an emptied disk.** It would then not be whole until the move ended. It now runs its keeper before it is in any layout.
+- **Wholeness can keep its old rule.** Five of the first 40 storms never ended: machines had restarted beside a dead one and waited for it, and the move waited for them. In 0.6.0 an empty machine took its name.
+- **A holder's report shows its notes of deletions.** It does only if it holds nothing of the object. Two storms in about 90 gave the same fragments for ever.
+- **Machines that agree on the map's version can prove an absence.** [They cannot](bugs/stale_machines_deny_what_only_newcomers_hold.md).
+
+## Figures
+
+`benchmarks/moves.py`: only the `blobs` and `keeper` roles, with no TLS, on four cores and one disk in all. The machine had a load of 50 to 60, and other tests shared those cores. Each is one run, so trust the CPU more than the time, and neither far.
+
+| seconds, and seconds of CPU | 3 to 9 | refill 1 of 9 | replace 1 of 9 | 9 to 7 |
+| --- | --- | --- | --- | --- |
+| 150 objects of 4.1 MB, in batches of 16 MiB | 6.6, 17.9 | 2.0, 4.4 | 4.2, 10.7 | 6.5, 17.9 |
+| in batches of 4 MiB, with one copy less and a node's allocator settings | 6.9, 15.3 | 2.1, 2.9 | 5.2, 10.8 | 7.8, 16.7 |
+| 20,000 objects of 900 bytes, under a profiler | 10.0, 18.9 | 1.8, 1.6 | 5.4, 11.1 | 5.8, 14.4 |
+
+The second row's three changes were not measured apart, and its gain may be noise. We kept them because a small batch holds users up for less time.
+The large objects ended at 2.04 times their size, with the worst disk 3.5 to 9.6% off the mean.
+
+**Missed.** A recoding took 25 s of CPU for each GB, so these cores were the limit, and not the disk. Whether a move reaches half of what separate machines' disks and links allow is not measured.
+
+**Missed.** Small objects still cost by their count. In one simulated process, refilling one of three took 52 µs for each, as before, and growing from three to nine took 415.
+Most of a refill is Python that reads, hashes and lists single records. Sending runs of a log whole would end that.
+
+A dropped record under 4 KiB frees no block while its neighbours stay. After growing with only such objects, the worst disk was 41% off the mean.
