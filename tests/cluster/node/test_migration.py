@@ -10,6 +10,7 @@ from refs_rig import eventually, with_rig
 import hedgerow
 from hedgerow.cluster import local
 from hedgerow.cluster.node import operator
+from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import wal
 from hedgerow.errors import Unavailable
 
@@ -216,3 +217,11 @@ async def test_nothing_moves_while_a_node_runs_the_old_release_which_can_then_no
     await runner.cleanup()
     await check_migrated(rig, expected)
     assert set((rig.folder / "a").glob("joined.*")) - {old_mark}
+
+
+@with_rig("abc")
+async def test_a_folder_of_030_founds_nothing_even_before_its_node_has_taken_it(rig):
+    """A supervisor answers the others by then."""
+    unpack(rig, "level")
+    rig.secrets.founding_permit_path.touch()
+    assert not Folder(rig.cluster, rig.cluster.node("c")).may_found()

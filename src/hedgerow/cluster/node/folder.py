@@ -58,7 +58,7 @@ class Folder:
 
     def is_upgrading(self) -> bool:
         """Whether it was part of a cluster of 0.3.0, and has not joined since."""
-        return self._upgrading.exists() and not self.has_joined()
+        return (self._old.exists() or self._upgrading.exists()) and not self.has_joined()
 
     def may_found(self) -> bool:
         return self._permit.exists() and not self.has_joined() and not self.is_upgrading()
