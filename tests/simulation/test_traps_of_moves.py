@@ -1,20 +1,24 @@
 """Each story passes, and fails with the fault that it is about."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from replica_storm import Storm
 from replica_world import SMALL_PIECES, simulate
+from test_hung_reads import delay
 from test_restarts import NO_SCRUB, restart, with_and_without
 
 from hedgerow.cluster.map import changes, coverage
+from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.repair import drops, fetching, following, placing, plans
+from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
 from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import held_of
-from hedgerow.storage.objects import Absent, Lost
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import Absent, Lost, object_name
 from hedgerow.storage.securing import secure
 
 FIVE = "a b c d e"
@@ -246,3 +250,54 @@ def test_a_machine_that_has_yet_to_hear_of_newcomers_denies_nothing_that_only_th
         assert await a.objects.get(name) == data if asks == "get" else await a.objects.names(1) == [name]
 
     simulate(0, "a", story, [(Disk, "set_fence", lambda *_: None)])  # Its keeper has not heard either.
+
+
+def test_a_move_slows_down_while_users_put():
+    async def story(world, is_used):
+        storm = await filled(world, 60)
+        for machine in storm.machines:
+            delay(machine, GIVE, 0.5)
+        began = world.loop.now
+        world.change(changes.reshaped)
+        while not world.has_moved():
+            await asyncio.sleep(0.2)
+            if is_used:
+                await storm.put(world.machines["a"])
+        return world.loop.now - began
+
+    settings = [*SMALL_PIECES, (names, "BATCH_BYTES", 1)]
+    idle, used = (simulate(0, FIVE, partial(story, is_used=it), settings) for it in (False, True))
+    assert used > 2 * idle
+
+
+def test_the_others_walk_the_slots_of_a_keeper_that_stops_though_its_node_answers():
+    scan, stopped = keeper.Keeper._scan, []
+
+    async def scan_once_more(self):
+        if self._live.me.id == "a" and self._disk.progress().scans:
+            stopped.append(self)
+            await asyncio.Event().wait()
+        return await scan(self)
+
+    async def story(world):
+        storm = await filled(world)
+        world.retire("e")
+        await storm.until(world.has_moved, 40)
+        assert stopped
+
+    simulate(0, FIVE, story, [*SMALL_PIECES, (keeper.Keeper, "_scan", scan_once_more)])
+
+
+def test_a_full_owner_keeps_no_other_from_being_given_its_copies():
+    async def story(world):
+        await world.start()
+        stored, holder = {object_name(1, bytes([it])): bytes([it]) for it in range(30)}, world.machines["a3"]
+        await holder.disk.objects.put_new(stored)
+        theirs = {name for name in stored if world.placement.owners(name, 1)[0].id == "a2"}
+        assert theirs
+        await world.until(lambda: holder.held() == stored.keys() - theirs, 20)
+
+    def room(objects):
+        return -1 if objects.path.parent.name == "a1" else 1 << 40
+
+    simulate(0, "a1 a2 a3", story, [(FolderObjects, "room", room)])

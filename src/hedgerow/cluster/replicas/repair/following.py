@@ -120,6 +120,8 @@ class Follower:
         ]
         self._unsettled: set[int] = set()
         """Until we are whole, the epochs in which we may have been a spare."""
+        self._compared = start_of(0)
+        """We have our fragment of each scarce object before this."""
         self._has_begun = False
 
     def is_anyone_catching_up(self) -> bool:
@@ -193,20 +195,16 @@ class Follower:
 
         With every zone up that is next to nothing.
         """
-        if not (self._layouts() and (self._is_moving or self._unsettled)):
-            return True
-        start = start_of(0)
-        while (
-            later := [epoch_at(start)]
-            if self._is_moving
-            else [it for it in self._unsettled if it >= epoch_at(start)]
-        ):
-            last = epoch_at(END) if self._is_moving else min(later) + _EPOCHS_A_CENSUS
-            if (census := await self._census(max(start, start_of(min(later))), last)) is None:
+        while self._layouts() and self._compared != END:
+            start, last_epoch = self._compared, epoch_at(END)
+            if not self._is_moving:
+                if not (later := [epoch for epoch in self._unsettled if epoch >= epoch_at(start)]):
+                    break
+                start, last_epoch = max(start, start_of(min(later))), min(later) + _EPOCHS_A_CENSUS
+            if (census := await self._census(start, last_epoch)) is None:
                 return False
             await self._fetch_scarce(census)
-            if (start := min(census.end, start_of(last + 1))) == END:
-                break
+            self._compared = min(census.end, start_of(last_epoch + 1))
         return True
 
     async def _census(self, start: bytes, last_epoch: int) -> Census | None:

@@ -184,10 +184,10 @@ class Mover:
             await self._maker.stragglers.each(PUT_MARK, unmarked, mark)
 
     async def _tidy(self, map: Map) -> bool:
-        """It leaves an object until all that are to own it are up. False if it left them all."""
+        """It leaves an object until all that are to own it are up, and have room. False if it left them all."""
         if not (epochs := await self._catalog.call(Catalog.misplacing)):
             return False
-        layout, team, has_tried = map.layout, await self._team(map), False
+        layout, team, has_tried = map.layout, await self._team(map, with_room=True), False
         away = [positions(layout, id) for id in layout.machines if id not in team]
         first_away = np.min([positions(layout), *away], axis=0)
         for epoch in epochs:
@@ -219,7 +219,7 @@ class Mover:
         holders = [id for at, id in owners if id in team and fragment_at(at, k) in holdings.get(id, ())]
         return me in holders[1:] and len(holdings[me]) <= len(holdings[holders[0]])
 
-    async def _team(self, map: Map) -> tuple[str, ...]:
+    async def _team(self, map: Map, *, with_room: bool = False) -> tuple[str, ...]:
         """The machines of the last layout that are at work under this map."""
         while True:
             statuses = await self._statuses(map)
@@ -227,7 +227,7 @@ class Mover:
                 sorted(id for id, it in statuses.items() if it.version >= map.version and not it.hung)
             )
             if len(team) == len(statuses) or self._age_seconds(map) > LAGGARD_SECONDS:
-                return team
+                return tuple(id for id in team if not (with_room and statuses[id].full))
             await asyncio.sleep(POLL_SECONDS)
 
     async def _statuses(self, map: Map) -> dict[str, NodeStatus]:
