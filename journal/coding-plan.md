@@ -1,6 +1,6 @@
 # What remains for the map, the mover and coded objects
 
-The [codec](erasure-codec.md), the [fragments](fragments.md) and the [map](cluster-map.md) exist, and nothing calls them. This is a plan, from reading the code. Its six tracks have no file in common. Paths start from `src/hedgerow/`.
+The [codec](erasure-codec.md), the [fragments](fragments.md) and the [map](cluster-map.md) existed before anything called them. This was the plan, from reading the code. [Coded objects](coded-objects.md) says what became of tracks 3 and 4. Its six tracks have no file in common. Paths start from `src/hedgerow/`.
 
 | track | its files | what changes |
 | --- | --- | --- |

@@ -1,9 +1,9 @@
-# Fragments: contiguous pieces, with checksums in front
+# Fragments: contiguous pieces, with a checksum in front
 
 **Problem.** A row gives a clip's object, offset and length, and not the object's size. A healthy read should go to one machine with no look-up.
 A holder can no longer check what it has against the object's name. And a reader whose decoded range fails its checksum must learn which of k inputs was bad.
 
-`storage/coding/pieces.py` and `fragments.py` specify the form. Nothing stores it yet.
+`storage/coding/pieces.py` and `fragments.py` specify the form.
 
 ## The cut
 
@@ -38,6 +38,9 @@ For an object of 4.1 MB at 7+7, on the core of [the codec's figures](erasure-cod
 
 With 64 KiB a clip's read would grow by half. Checksums between the blocks would save a read of the head, but no range would be contiguous on disk, as `Local.place` needs.
 A healthy read needs none of them, since its `Span` has a check of its own. Each is seeded by the header and the block's place, so a sound block of another fragment fails.
+
+**We then dropped the blocks, for one checksum of the body.** No reader needed them: if a decoded range fails its check, the holders verify their fragments, as they must anyway for repair.
+A header of one size also lets a holder find a range with no arithmetic. The loss: an object with damage in more than f fragments, each in another block, cannot be pieced together.
 
 ## k
 

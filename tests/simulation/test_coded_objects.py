@@ -14,7 +14,7 @@ from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.keeper import Keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import Held, held_of, name_of
+from hedgerow.storage.coding.keys import WHOLE, Held, held_of, key_of, name_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
 
@@ -261,5 +261,38 @@ def test_absent_and_lost_are_said_only_when_proved():
         with pytest.raises(Absent):
             await objects.get(name)
         assert (await state(), await objects.names(1), held_by_all(world, name)) == ("absent", [lost], [])
+
+    without_repair(0, FIVE, story)
+
+
+@pytest.mark.parametrize("left_over", ["a fragment", "a damaged copy"])
+def test_what_is_left_of_another_k_does_not_make_a_read_wait_for_a_hung_disk(left_over):
+    async def story(world):
+        await world.start()
+        row = row_of(world, name := object_name(1, data := world.random.randbytes(3000)))
+        held = [Held(4, 1) if left_over == "a fragment" else WHOLE, *(Held(3, n) for n in range(2, 9))]
+        for machine, each, kept in zip(row[1:], held, fragments.stored(name, data, held), strict=True):
+            await machine.disk.objects.put(key_of(name, each), bytes(len(kept)) if each is WHOLE else kept)
+        for number in (2, 3) * (left_over == "a fragment"):
+            [kept] = fragments.stored(name, data, [Held(4, number)])
+            await row[number].disk.objects.put(key_of(name, Held(4, number)), kept)
+        row[0].handlers = dict.fromkeys(row[0].handlers, lambda _: asyncio.Event().wait())
+        assert await asyncio.wait_for(row[1].objects.get(name, span_of(data, 0, 3000)), 3) == data
+
+    without_repair(0, NINE, story)
+
+
+def test_what_is_left_of_a_damaged_part_can_be_read_for_patching_and_a_put_mends_it():
+    async def story(world):
+        await world.start()
+        name, data = await put(world, machine := world.machines["a"], 1024)
+        for number, holder in enumerate(row_of(world, name)[:4]):
+            [kept] = fragments.stored(name, data, [Held(2, number)])
+            overwrite(holder, kept, kept[:-8] + bytes(8))
+        left = await machine.objects.get(name, Span(0, 1024, lambda _: True))
+        assert left == data[:504] + bytes(8) + data[512:1016] + bytes(8)
+        await machine.objects.put(name, data)
+        assert (await machine.objects.verify_copies([name]))[name].is_covered
+        assert await machine.objects.get(name, span_of(data, 500, 600)) == data[500:600]
 
     without_repair(0, FIVE, story)

@@ -68,8 +68,8 @@ class Asker:
 
         return distance
 
-    async def run(self, searches: Sequence[Search], on_hang: Callable[[], None] = lambda: None) -> None:
-        """Until each has its data, or has given up. `on_hang` hears if only calls that seem hung are left."""
+    async def run(self, searches: Sequence[Search], on_hang: Callable[[], bool]) -> None:
+        """Until each has its data, or has given up. If only calls that seem hung are left, `on_hang` may end it."""
         clock, calls, late = asyncio.get_running_loop().time, dict[_Answer, _Call](), set[_Answer]()
         left, changed = set(searches), list(searches)
         try:
@@ -81,8 +81,8 @@ class Asker:
                 timely = [call.due for answer, call in calls.items() if answer not in late]
                 grace = 0 if timely and self._hedging.has_credit() else HUNG_SECONDS
                 until = (min(timely) if timely else max(call.due for call in calls.values())) + grace
-                if is_hung := not timely and until <= clock():
-                    on_hang()
+                if (is_hung := not timely and until <= clock()) and on_hang():
+                    return
                 wait = None if is_hung else until - clock()
                 done, _ = await asyncio.wait(calls, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 if not done:  # This process may have been the slow one, and the answers be at hand.

@@ -72,11 +72,12 @@ class Reader:
         searches = [self._guess(name, span, nearness) for name, span in wanted]
         inquiring: list[asyncio.Task[dict[Search, Bytes]]] = []
 
-        def inquire() -> None:
+        def inquire() -> bool:
             """Beside calls that seem hung. An answer or a proof ends the wait for them."""
             if not inquiring:
                 inquiring.append(spawn(self._inquire([it for it in searches if it.data is None])))
                 inquiring[0].add_done_callback(interrupt)
+            return False
 
         def interrupt(task: asyncio.Task[Any]) -> None:
             if not task.cancelled() and isinstance(task.exception(), Lost | None):
@@ -130,7 +131,7 @@ class Reader:
                 if finding.state == "absent" or (method is REPORT and not finding.is_readable):
                     raise self._failure(name, finding)
             again = [self._follow(it.name, it.span, it.size_bytes, findings[it.name]) for it in failed]
-            await self._asker.run(again)
+            await self._asker.run(again, partial(bool, method is SKIM))
             for first, search in zip(failed, again, strict=True):
                 self._learn(search, search.lead)
                 if search.data is not None:
@@ -146,6 +147,9 @@ class Reader:
         for id in sorted(finding.found, key=nearness):
             for k, number in finding.found[id].sound:
                 leads.setdefault(k, Lead(k, {})).holders.setdefault(number, []).append(id)
+        leads = dict(
+            sorted(leads.items(), key=lambda it: len(it[1].holders) < it[0])
+        )  # Those that decode first.
         for k, lead in leads.items():
             for layout in map.layouts:
                 for number, ids in _lead(layout, name, nearness, k).holders.items():
