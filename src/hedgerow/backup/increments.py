@@ -11,7 +11,7 @@ from typing import TypeAlias
 from msgspec import DecodeError
 
 from hedgerow.backup import contents, operations
-from hedgerow.backup.contents import Readable, Walk
+from hedgerow.backup.contents import Copy, Readable, Walk
 from hedgerow.backup.cut import Cut
 from hedgerow.engine.data import segment_log
 from hedgerow.format import pack, records
@@ -21,11 +21,12 @@ from hedgerow.storage.objects import epoch_of
 Lacking: TypeAlias = Callable[[Sequence[str]], Awaitable[list[str]]]
 
 
-async def dropped(base: Cut, cut: Cut, walk: Walk, copy: Readable, lacking: Lacking) -> set[str] | None:
+async def dropped(base: Cut, cut: Cut, walk: Walk, copy: Copy, lacking: Lacking) -> set[str] | None:
     """Call it after the walk. The answer may have objects that the walk needed, which must stay."""
     gone = {name for epoch in walk.gone.epochs() for name in walk.gone.of(epoch)}
     heads = {pack.split(head)[0] async for _, head in contents.heads(cut, copy, cut.under(records.REF), ())}
-    if heads & gone or await lacking(sorted(walk.old_packs - gone)):
+    old = sorted(walk.old_packs - gone)
+    if heads & gone or any(map(copy.is_new, old)) or await lacking(old):
         return None
     if await operations.lost_since(base, cut, copy, records.GONE):  # The store went back in time.
         return None

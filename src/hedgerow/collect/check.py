@@ -11,6 +11,9 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Checked, Finding
 from hedgerow.collect import (
@@ -41,7 +44,7 @@ from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost, epoch_of
-from hedgerow.util.tasks import finish, map_limited, spawn
+from hedgerow.util.tasks import abandon, finish, map_limited, spawn
 
 MAX_FINDINGS = 1000
 _PACKS_A_STEP = 20_000
@@ -67,6 +70,18 @@ async def give_up_lost_records(engine: Engine) -> list[str]:
     return await (await _Check(engine).unrecorded()).give_up()
 
 
+class _Step(NamedTuple):
+    """Some epochs whose packs have been followed."""
+
+    epochs: range
+    held: dict[int, set[str]]
+    """What the commits need, by epoch. A part may be of a later one."""
+    riding: set[str]
+    segments: dict[int, Segment]
+    left: Progress
+    """With the links into earlier epochs."""
+
+
 class _Check:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
@@ -81,6 +96,10 @@ class _Check:
         self._swept = 0
         self._earlier = Progress()
         """What an interrupted check has done."""
+        self._closed = 0
+        self._done: list[int] = []
+        """The totals of the epochs before that one, which was the oldest that was open."""
+        self._untidy: list[int] = []
         self._unrecorded = Unrecorded(engine)
         self._indexes = dict(engine.index.copies())
         self._index_failure: Unavailable | None = None
@@ -101,7 +120,7 @@ class _Check:
 
     async def run(self) -> Checked:
         engine, report = self._engine, self._report
-        closed = (await epochs.oldest_open(engine.refs)).epoch
+        self._closed = (await epochs.oldest_open(engine.refs)).epoch
         await self._follow("the parked refs", self._find_heads)
         await self._follow("the log", self._find_archive)
         await self._follow("the archive", self._find_upkeep)
@@ -110,42 +129,11 @@ class _Check:
             async for names in counts.objects():
                 self._counts.update(names)
         await self._resume()
-        stored, orphaned = set(await engine.objects.epochs()), []
-        stop, saved_at, done = (
-            (await epochs.current(engine.refs)).epoch + 1,
-            time.monotonic(),
-            self._earlier.counts,
-        )
-        while stop or self._waiting or self._segments:
-            stop, last = await self._read_step(stop), stop
-            is_spared, riding = await sparing.spared(engine), await self._riding()
-            listed = {epoch for epoch in range(stop, min(last, closed)) if epoch in stored}
-            segments: dict[int, Segment] = {}
-            for epoch in sorted(filter(self._is_due, listed | self._reached_since(stop, last))):
-                before = self._totals()
-                segments |= (own := self._segments.pop(epoch, {}))
-                held = (
-                    self._packs.pop(epoch, set())
-                    | {it.object for it in own.values()}
-                    | self._upkeep.of(epoch)
-                )
-                await self._verify(sorted(held), epoch, riding)
-                if epoch in listed:
-                    others = set(await engine.objects.names(epoch)) - held - self._counts.of(epoch)
-                    report.orphaned += (count := sum(not is_spared(name) for name in others))
-                    orphaned += [epoch] * bool(count)
-                if epoch < closed:
-                    done = [sum(each) - old for *each, old in zip(done, self._totals(), before, strict=True)]
-            await self._test_index(segments)
-            if time.monotonic() - saved_at >= progress.SAVE_SECONDS and 0 < stop < (
-                self._earlier.first or closed
-            ):
-                await self._save(stop, closed, done)
-                saved_at = time.monotonic()
+        await self._go_back(set(await engine.objects.epochs()))
         await self._conclude()
         if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
-                await untidy.note(engine.refs, orphaned)
+                await untidy.note(engine.refs, self._untidy)
         await progress.save(engine.refs, None)
         return report
 
@@ -165,12 +153,45 @@ class _Check:
         if self._gone and self._is_complete:
             with suppress(Unavailable):
                 past = await lost_parts.Past(self._engine, self._gone).names()
-        found: dict[str, Verdict] = dict.fromkeys(noted if self._is_complete else (), "not lost")
+        is_whole = self._is_complete and not self._report.resumed
+        found: dict[str, Verdict] = dict.fromkeys(noted if is_whole else (), "not lost")
         for name in sorted(self._lost, key=lambda it: (it not in noted, it in past, it))[
             : len(noted) + MAX_FINDINGS
         ]:
             found[name] = "only in history" if name in past else "lost"
         return found
+
+    async def _go_back(self, stored: set[int]) -> None:
+        """The holders verify one step's objects while this process reads the next one's packs."""
+        reading = spawn(self._read_step((await epochs.current(self._engine.refs)).epoch + 1))
+        is_last, saved_at = False, time.monotonic()
+        try:
+            while not is_last:
+                first = (step := await reading).epochs.start
+                if not (is_last := not first):
+                    reading = spawn(self._read_step(first))
+                await self._verify_step(step, stored)
+                is_further = 0 < first < (self._earlier.first or self._closed)
+                if is_further and time.monotonic() - saved_at >= progress.SAVE_SECONDS:
+                    await self._save(step.left)
+                    saved_at = time.monotonic()
+        finally:
+            abandon([reading])
+
+    async def _verify_step(self, step: _Step, stored: set[int]) -> None:
+        is_spared = await sparing.spared(self._engine)
+        own = (epoch for epoch in step.epochs if epoch in stored or self._upkeep.hashes(epoch))
+        for epoch in sorted(filter(self._is_due, {*own, *step.held})):
+            before, held = self._totals(), step.held.get(epoch, set()) | self._upkeep.of(epoch)
+            await self._verify(sorted(held), epoch, step.riding)
+            if epoch < self._closed:
+                listed = await self._engine.objects.names(epoch) if epoch in step.epochs else []
+                count = sum(not is_spared(name) for name in set(listed) - held - self._counts.of(epoch))
+                self._report.orphaned += count
+                self._untidy += [epoch] * bool(count)
+                sums = zip(self._done, self._totals(), before, strict=True)
+                self._done = [done + new - old for done, new, old in sums]
+        await self._test_index(step.segments)
 
     async def _conclude(self) -> None:
         await self._explain_stops()
@@ -187,16 +208,12 @@ class _Check:
     def _is_due(self, epoch: int) -> bool:
         return not self._earlier.first <= epoch < self._earlier.stop
 
-    def _reached_since(self, first: int, stop: int) -> set[int]:
-        own = (epoch for epoch in range(first, stop) if self._upkeep.hashes(epoch))
-        return {*own, *(epoch for epoch in (*self._packs, *self._segments) if epoch >= first)}
-
     async def _resume(self) -> None:
         """What has been collected since is passed over."""
         self._earlier = earlier = await progress.load(self._engine.refs)
         report = self._report
         report.objects, report.short_of_copies, report.orphaned = earlier.counts
-        report.resumed = report.objects
+        report.resumed, self._done = report.objects, earlier.counts
         for epoch in [epoch for epoch in self._segments if not self._is_due(epoch)]:
             del self._segments[epoch]
         self._await(set(earlier.packs) - await gone(self._engine, earlier.packs))
@@ -204,21 +221,17 @@ class _Check:
             if segment:
                 self._keep(number, segment)
 
-    async def _save(self, first: int, stop: int, counts: list[int]) -> None:
+    async def _save(self, left: Progress) -> None:
         if self._is_complete and not (
             self._report.findings or self._unrecorded.op_ids or self._index_failure
         ):
-            packs = sorted(name for names in self._waiting.values() for name in names)
-            entries = (each for own in self._segments.values() for each in own.items())
-            numbers = sorted(number for number, it in entries if it.producer != records.ARCHIVE_PRODUCER)
-            await progress.save(self._engine.refs, Progress(first, stop, counts, packs, numbers, time.time()))
+            await progress.save(self._engine.refs, replace(left, counts=self._done, saved=time.time()))
 
     async def _follow(self, what: str, follow: Callable[[], Awaitable[None]]) -> None:
-        if what not in self._stops:
-            try:
-                await follow()
-            except Unavailable:
-                self._stops[what] = follow
+        try:
+            await follow()
+        except Unavailable:
+            self._stops.setdefault(what, follow)
 
     async def _explain_stops(self) -> None:
         """A stop is a finding only if it repeats, and some object is known to be lost."""
@@ -282,15 +295,25 @@ class _Check:
         if self._is_due(epoch := epoch_of(segment.object)):
             self._segments[epoch][number] = segment
 
-    async def _read_step(self, stop: int) -> int:
-        """Follow the packs of some epochs before this one, and return the first of those."""
+    async def _read_step(self, stop: int) -> _Step:
+        """Follow the packs of some epochs before this one."""
         first, commits = await self._walk(stop)
         op_ids = {it: commit.op_id for it, commit in commits.items()}
         looking = spawn(self._follow("the op records", partial(self._unrecorded.look_for, op_ids)))
         await finish(
             [looking, spawn(self._follow("the log", partial(self._find_segments, commits.values())))]
         )
-        return first
+        riding, segments = await self._riding(), dict[int, Segment]()
+        held, self._packs = self._packs, defaultdict(set)
+        for epoch in [epoch for epoch in self._segments if epoch >= first]:
+            segments |= (own := self._segments.pop(epoch))
+            held[epoch].update(it.object for it in own.values())
+        packs = sorted(name for names in self._waiting.values() for name in names)
+        entries = (each for own in self._segments.values() for each in own.items())
+        numbers = sorted(number for number, it in entries if it.producer != records.ARCHIVE_PRODUCER)
+        return _Step(
+            range(first, stop), held, riding, segments, Progress(first, self._closed, [], packs, numbers)
+        )
 
     async def _walk(self, stop: int) -> tuple[int, dict[Pointer, Outline]]:
         commits, first, count = dict[Pointer, Outline](), stop, 0
