@@ -11,6 +11,8 @@
 
 We first kept the folder open from the first write, so that its `syncfs` would see every failure. Reading back needs no such faith.
 
+Since 0.7.0 [every file is synced by itself](../backups-that-build-on-the-last.md), so only those of a failed run are read back.
+
 **Cost.** A long run reads its small files once from the disk. The first run over a backup of 0.5.0 reads all of it.
 
 **Test.** `tests/backup/test_failing_disks.py`.

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, claim_ids
 from hedgerow.format.segment import Segment
@@ -17,6 +18,7 @@ from hedgerow.util.tasks import map_limited
 SAMPLED_CLAIMS = 256
 """Of each segment, which is several for each slot. A run's checksums find damage; this finds the wrong segment."""
 _NUMBER_BITS = 32
+_CACHE_BYTES = 32 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +71,8 @@ async def _sample_rows(engine: Engine, segments: Mapping[int, Segment]) -> tuple
             for position in range(0, it.size, 1 + it.size // SAMPLED_CLAIMS)
         ]
     )
-    ids = (await engine.segments.take(addresses, {"id": pa.string()}))["id"]
+    reader = Segments(engine.log, engine.objects, _CACHE_BYTES)  # It would empty the shared cache.
+    ids = (await reader.take(addresses, {"id": pa.string()}))["id"]
     return claim_ids(engine.store.secret, ids), addresses
 
 
