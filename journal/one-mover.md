@@ -42,6 +42,9 @@ Three things differ from [the plan](coding-plan.md).
 The second row's three changes were not measured apart, and its gain may be noise. We kept them because a small batch holds users up for less time.
 The large objects ended at 2.04 times their size, with the worst disk 3.5 to 9.6% off the mean.
 
+On whole local nodes with 410 MB of clips, all five were killed early in a move from three, and one lost its objects. The move ended by itself after the restart.
+The objects then took 2.06 times their size, the worst disk was 6% off the mean, `check` found nothing, and every clip was read with two more nodes lost.
+
 **Missed.** A recoding took 25 s of CPU for each GB, so these cores were the limit, and not the disk. Whether a move reaches half of what separate machines' disks and links allow is not measured.
 
 **Missed.** Small objects still cost by their count. In one simulated process, refilling one of three took 52 µs for each, as before, and growing from three to nine took 415.

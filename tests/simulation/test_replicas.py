@@ -5,8 +5,8 @@ import os
 import pytest
 from replica_storm import FAULTS, Broken, Storm
 from replica_world import simulate
+from test_coded_objects import ends_one_early
 
-from hedgerow.cluster.map import coverage
 from hedgerow.cluster.replicas import writing
 from hedgerow.cluster.replicas.repair import catalog, following, placing
 
@@ -44,10 +44,6 @@ def test_nor_is_one_in_an_epoch_that_only_a_note_points_to(layout, seed):
     simulate(seed, layout, lambda world: StormOfOldDisks(world).run(), StormOfOldDisks.SETTINGS)
 
 
-def one_more(sound, zones, count=coverage._spare_failures):
-    return (spare := count(sound, zones)) + (spare >= 0)
-
-
 async def yes(*_):
     return True
 
@@ -65,7 +61,7 @@ PLANTED = {
         (following.Follower, "_is_caught_up", lambda _: True),
     ),
     "a copy is dropped too soon": (FIVE, FAULTS, (placing.Placer, "place", drop_at_once)),
-    "two zones of five acknowledge": (FIVE, FAULTS, (coverage, "_spare_failures", one_more)),
+    "two zones of five acknowledge": (FIVE, FAULTS, (writing._Put, "_note", ends_one_early)),
     "a slow put is not confirmed": (LAYOUTS[2], ["stall"], (writing.Writer, "_confirm", yes)),
 }
 
