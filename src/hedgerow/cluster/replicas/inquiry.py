@@ -1,7 +1,7 @@
 """Asks every machine what it has of some objects. Only this says that one is absent or lost."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -39,12 +39,20 @@ class Inquiry:
         self._stragglers = stragglers
 
     async def find(
-        self, method: Method[list[str], Reports], names: Sequence[str], *, until_readable: bool = False
+        self,
+        method: Method[list[str], Reports],
+        names: Sequence[str],
+        *,
+        until_readable: bool = False,
+        suspects: Collection[str] = (),
     ) -> dict[str, Finding]:
-        """A fragment may move between two looks, so "absent" and "lost" take two rounds with the same answers."""
+        """A fragment may move between two looks, so "absent" and "lost" take two rounds with the same answers.
+
+        It waits for the `suspects` only if the others leave something unknown.
+        """
         settled, earlier = dict[str, Finding](), dict[str, Finding]()
         for _ in range(_MOST_ROUNDS):
-            findings, is_timely = await self._round(method, list(names), until_readable)
+            findings, is_timely = await self._round(method, list(names), until_readable, suspects)
             for name, finding in findings.items():
                 is_proved = name in earlier and finding.repeats(earlier[name])
                 if finding.is_readable or (is_timely if finding.state == "unknown" else is_proved):
@@ -57,7 +65,11 @@ class Inquiry:
         return settled | {name: Finding("unknown", earlier[name].found) for name in names}
 
     async def _round(
-        self, method: Method[list[str], Reports], names: list[str], until_readable: bool
+        self,
+        method: Method[list[str], Reports],
+        names: list[str],
+        until_readable: bool,
+        suspects: Collection[str],
     ) -> tuple[dict[str, Finding], bool]:
         """Also whether every whole machine had our version of the map."""
         placement = self._placement()
@@ -68,7 +80,10 @@ class Inquiry:
             return Finding(state, {id: reply.found[at] for id, reply in replies.items()})
 
         def are_enough(replies: Mapping[str, Reports]) -> bool:
-            return until_readable and all(finding(replies, at).is_readable for at in range(len(names)))
+            each = (finding(replies, at) for at in range(len(names)))
+            if suspects and all(id in replies or id in suspects for id in placement.by_id):
+                return all(it.state != "unknown" for it in each)
+            return until_readable and all(it.is_readable for it in each)
 
         replies = await self._stragglers.each(method, placement.nodes, names, are_enough)
         versions = {it.whole_at for it in replies.values() if it.whole_at is not None}

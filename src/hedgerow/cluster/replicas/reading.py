@@ -14,7 +14,7 @@ from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
 from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
 from hedgerow.cluster.replicas.placement import slot_of, usual_k
 from hedgerow.cluster.replicas.search import Lead, Search
-from hedgerow.cluster.replicas.stragglers import Patience, Stragglers
+from hedgerow.cluster.replicas.stragglers import Patience, Stragglers, suspects
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, key_of
@@ -126,7 +126,9 @@ class Reader:
         found: dict[Search, Bytes] = {}
         for method in SKIM, REPORT:
             names = sorted({search.name for search in failed})
-            findings = await self._inquiry.find(method, names, until_readable=True)
+            findings = await self._inquiry.find(
+                method, names, until_readable=True, suspects=suspects(self._peers)
+            )
             for name, finding in findings.items():
                 if finding.state == "absent" or (method is REPORT and not finding.is_readable):
                     raise self._failure(name, finding)

@@ -28,7 +28,7 @@ from hedgerow.cluster.replicas.messages import (
 )
 from hedgerow.cluster.replicas.placement import Placement, slot_of
 from hedgerow.cluster.replicas.reading import Reader
-from hedgerow.cluster.replicas.stragglers import Stragglers
+from hedgerow.cluster.replicas.stragglers import Stragglers, suspects
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
@@ -132,7 +132,9 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         count, clock = VERIFY_BATCH, asyncio.get_running_loop().time
         while batch := distinct[len(found) : len(found) + count]:
             began = clock()
-            findings = await self._inquiry.find(REPORT, batch)
+            findings = await self._inquiry.find(
+                REPORT, batch, suspects=suspects(self._peers) if found else ()
+            )
             # Each call syncs a log and reads it from the disk again, so small objects go in larger batches.
             count = min(4 * count, _MOST_VERIFIED) if clock() - began < _VERIFY_SECONDS else VERIFY_BATCH
             found |= {name: _copies(self._placement(), name, findings[name]) for name in batch}
@@ -152,9 +154,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     def is_cut_off(self) -> bool:
         """Whether too few zones answer this process for it to store an object."""
-        placement = self._placement()
-        answering = {node.id for node in placement.nodes if not self._peers.is_suspect(node, "blobs")}
-        return not placement.can_take_a_put(answering)
+        return not self._placement().can_take_a_put(self._peers.live.nodes.keys() - suspects(self._peers))
 
     def misses(self) -> int:
         return self._misses

@@ -19,6 +19,10 @@ R = TypeVar("R")
 T = TypeVar("T")
 
 
+def suspects(peers: Peers) -> set[str]:
+    return {id for id, node in peers.live.nodes.items() if peers.is_suspect(node, "blobs")}
+
+
 class Patience:
     """Repair gives up on a node that hangs, and turns to others. One that is only slow gets ever longer."""
 
