@@ -10,7 +10,7 @@ from typing import NoReturn
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.settings.config import Node
 from hedgerow.index import histories, run
-from hedgerow.index.run import Extent
+from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import Slots
 from hedgerow.storage import own_files
 
@@ -33,14 +33,16 @@ def prepare(me: Node, history: str, slots: Slots) -> Path:
 
 
 def sizes(me: Node) -> Counter[Slots]:
-    """The bytes of each share. A run may have other slots too, which are never read."""
+    """The bytes of each share's ids. A run's values and its other slots need no memory."""
     found = Counter[Slots]()
     for folder in _folders(me):
         slots = int(folder.name[_HALF:], 16)
         for path in own_files.files(folder, run.NAME):
-            with suppress(FileNotFoundError):
+            with suppress(OSError, Damaged):
                 if (its := Extent.of(path.name).slots) & slots:
-                    found[slots] += path.stat().st_size * (its & slots).bit_count() // its.bit_count()
+                    found[slots] += (
+                        Run(path).parts.value_entries * (its & slots).bit_count() // its.bit_count()
+                    )
     return found
 
 

@@ -16,7 +16,7 @@ from hedgerow.index.run import Extent
 from hedgerow.index.slots import Slots
 
 _MEMORY_SHARE = 1 / 3
-"""Of a node's memory, for the files of one share."""
+"""Of a node's memory, for the ids of one share."""
 
 
 def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:

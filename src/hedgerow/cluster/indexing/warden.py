@@ -15,6 +15,7 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.index.slots import Slots
+from hedgerow.util.tasks import spawn
 
 _ROUND_SECONDS = 1
 _SILENT_ROUNDS = 5
@@ -104,7 +105,7 @@ class Warden:
                 if node.index:
                     it.positions = await HELD.call(self._peers, node, None)
                     if not self._rounds % _SIZING_ROUNDS:
-                        it.cramped = await CRAMPED.call(self._peers, node, None)
+                        spawn(self._size(node, it))
         # One that is still copying shows no position until it has every slot.
         owed = [share.slots for share in self._live.map.index if node.id in share.holders]
         is_stuck = (node.index and not it.positions) or any(
@@ -112,6 +113,11 @@ class Warden:
         )
         it.stuck_rounds = it.stuck_rounds + 1 if is_stuck else 0
         it.steady_rounds = 0 if it.is_absent else it.steady_rounds + 1
+
+    async def _size(self, node: Node, it: _Watched) -> None:
+        """It may take longer than a round."""
+        with suppress(Unavailable):
+            it.cramped = await CRAMPED.call(self._peers, node, None)
 
 
 def _described(map: Map) -> str:
