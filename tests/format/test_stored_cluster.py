@@ -1,6 +1,10 @@
 """Every release starts on the data folders of an earlier one's cluster, and gives the answers that it gave."""
 
 import json
+import os
+import signal
+import subprocess
+import sys
 import tarfile
 
 import pytest
@@ -56,3 +60,16 @@ def test_a_stored_cluster_answers_as_it_did_and_takes_new_work(folder):
     old.gc()
     assert digests(old) == then["digests"]
     assert old.check().findings == []
+
+
+@pytest.mark.parametrize("folder", ["v4-0.6.0-cluster.tar.gz"], indirect=True)
+def test_a_stored_cluster_grows_and_can_then_lose_most_of_its_founders(folder):
+    then, founders = json.loads((folder / "then.json").read_text()), local.up(folder)["nodes"]
+    subprocess.run([sys.executable, "-m", "hedgerow", "cluster", "add", folder, "--nodes", "2"], check=True)
+    cluster = json.loads((folder / "cluster.json").read_text())
+    for node in founders[:2]:
+        os.killpg(node["pid"], signal.SIGKILL)
+    assert digests(grown := hedgerow.connect(cluster["url"], cluster["token"])) == then["digests"]
+    check_contents(grown, PINS | SEQUEL_PINS)
+    # Earlier releases refuse a folder with any mark but their own.
+    assert {mark.name.partition(".needs-")[2] for mark in folder.glob("*/joined.*")} == {"0.7-or-later"}
