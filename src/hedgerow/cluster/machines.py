@@ -20,6 +20,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Machine, Map
+from hedgerow.cluster.map.room import overfilled
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings import config, ports
@@ -82,7 +83,11 @@ class Machines:
             staying = [it.id for it in map.machines if it.id in ids and it.stays]
             return changes.reshaped(map, retire=staying, may_lower_f=may_lower_f) if staying else map
 
-        await self._require_safe(retire(map, may_lower_f=True))
+        await self._require_safe(after := retire(map, may_lower_f=True))
+        nodes = self._live.active() if ids else []
+        rooms = zip(nodes, await asyncio.gather(*(self._survey.room(node) for node in nodes)), strict=True)
+        if full := overfilled(after, {node.id: room for node, room in rooms if room}):
+            raise InvalidInput(f"there is no room for the data on {', '.join(full)}. Add machines first")
         await self._record(retire)
         await self._finish()
 
@@ -168,7 +173,9 @@ class Machines:
                 found = noted.pop(command, [])
                 if machines:
                     left = {it.id for it in self._live.map.machines if not it.stays}
-                    found = noted[command] = [it for it in found if it.id not in left] or machines()
+                    if found := [it for it in found if it.id not in left]:
+                        self._say(f"Resuming an earlier run, with {', '.join(it.name for it in found)}.")
+                    found = noted[command] = found or machines()
                 write_private(path, msgspec.json.encode(noted)) if noted else path.unlink(missing_ok=True)
                 return found
 

@@ -14,9 +14,9 @@ from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Map, State
+from hedgerow.cluster.map.room import Room
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
-from hedgerow.cluster.node.steward import Room
 from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,

@@ -4,26 +4,20 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
-from hedgerow.cluster.map.record import Machine, Map
+from hedgerow.cluster.map.record import LEAST_OWNERS, Machine, Map
+from hedgerow.cluster.map.room import Room, overfilled
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_SECONDS = 0.5
 _ROUNDS = 60
 """In the time after which a machine is given up."""
-_LEAST_ZONES = 3
-_KEPT_FREE = 0.1
 
 logger = logging.getLogger(__name__)
-
-
-class Room(NamedTuple):
-    stored_bytes: int
-    free_bytes: int
 
 
 class Steward:
@@ -117,20 +111,11 @@ def obstacle(map: Map, dead: Machine, rooms: Mapping[str, Room]) -> str | None:
     if not dead.storage:
         return None
     zones, layout = map.zones(), map.layout
-    others = [id for id in layout.machines if id in rooms]
-    count = len({zones[id] for id in others})
-    if heirs := [id for id in others if zones[id] == dead.zone]:
-        growth = 1 / len(heirs)
-    elif count >= _LEAST_ZONES:
-        heirs, k = others, max(min(layout.k, count - layout.f), 1)
-        had = min(layout.k, layout.width - layout.f)
-        growth = (k + layout.f) / k / count / ((had + layout.f) / had / layout.width) - 1
-    else:
-        return "every other zone has a whole copy already"
-    if count <= layout.f or len({zones[id] for id in layout.machines if id not in rooms}) > layout.f:
+    heard = {zones[id] for id in layout.machines if id in rooms}
+    if len(heard) <= layout.f or len({zones[id] for id in layout.machines if id not in rooms}) > layout.f:
         return "the others may not have all that it held"
-    for id in heirs:
-        stored, free = rooms[id]
-        if free - stored * growth < (stored + free) * _KEPT_FREE:
-            return f"{id.partition('+')[0]} has no room for its part of it"
+    if dead.zone not in heard and len(heard) < LEAST_OWNERS:
+        return "every other zone has a whole copy already"
+    if full := overfilled(changes.marked(map, dead.id, is_dead=True), rooms):
+        return f"there is no room for its share on {', '.join(full)}"
     return None
