@@ -33,3 +33,21 @@ A client sends the newest version that it has seen, and a front whose journal la
 
 Every voter times each machine's silence, and the leader's acts, so an election does not restart the 30 minutes. One that cannot read the journal forgets its timings, since it may be the one cut off.
 f never falls. With three machines nothing is done, since each survivor has a whole copy.
+
+## Measured
+
+One run of `benchmarks/changing_machines.py --rate 30 --audio-mb 300`, with one-core nodes on six cores and one disk of a busy machine. It asks for 30 cycles a second, each with two clips of 128 kB, and got 24 during the moves.
+The top rate was not measured, so this may be less than half of it.
+
+| step | seconds | audio at its end, MB | merge p99, and worst, s | `get` p99, and worst, s |
+| --- | --- | --- | --- | --- |
+| Three nodes | 10 | 385 | 0.04, 0.09 | 0.05, 0.05 |
+| Add six | 29 | 567 | 0.16, 0.53 | 0.62, 0.90 |
+| Lose four, with their disks | 11 | 648 | 0.09, 0.15 | 0.16, 0.20 |
+| Replace them, in turn | 83 | 1,161 | 0.15, 0.36 | 0.48, 0.65 |
+| Retire the leader and another | 33 | 1,370 | 0.14, 0.20 | 0.74, 0.87 |
+
+Every clip was read back, `check` found nothing, and no process of the last seven nodes had restarted. They held 408 to 440 MB each, which is 2.17 times the audio.
+
+The tests on real nodes found one deadlock that the simulators had not. Of three machines one died, and the others restarted, so neither was whole. Its replacement's move waited for them, and they for the dead one.
+A retiring machine that has been silent for 20 s now counts as empty.

@@ -69,7 +69,8 @@ def test_a_stored_cluster_grows_and_can_then_lose_most_of_its_founders(folder):
     cluster = json.loads((folder / "cluster.json").read_text())
     for node in founders[:2]:
         os.killpg(node["pid"], signal.SIGKILL)
-    assert digests(grown := hedgerow.connect(cluster["url"], cluster["token"])) == then["digests"]
+    grown = hedgerow.connect(cluster["url"], cluster["token"])
+    assert digests(grown) == then["digests"]
     check_contents(grown, PINS | SEQUEL_PINS)
     # Earlier releases refuse a folder with any mark but their own.
     assert {mark.name.partition(".needs-")[2] for mark in folder.glob("*/joined.*")} == {"0.7-or-later"}
