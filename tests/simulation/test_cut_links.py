@@ -167,9 +167,7 @@ def test_a_proposal_that_a_failed_home_still_has_may_land_whatever_the_next_says
 def test_a_process_is_cut_from_the_objects_if_most_zones_are_silent(run, silent, is_cut_off):
     async def story(network, _):
         network.silent = set(silent)
-        assert (
-            ReplicatedObjects(network.cluster, network.cluster.node("e"), network).is_cut_off() == is_cut_off
-        )
+        assert ReplicatedObjects(network).is_cut_off() == is_cut_off
 
     run(story)
 

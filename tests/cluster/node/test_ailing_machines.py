@@ -13,7 +13,6 @@ from hedgerow.cluster.indexing.holders import Ask, Holders
 from hedgerow.cluster.indexing.protocol import Part
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.replicas.load import Load
-from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
@@ -28,7 +27,7 @@ def test_a_silent_journal_puts_its_machine_last_for_every_role_until_it_is_heard
 
     async def main():
         peers = Peers(cluster, me)
-        refs, holders, load = JournalRefs(cluster, peers), Holders(peers), Load(Placement(cluster), me, peers)
+        refs, holders, load = JournalRefs(cluster, peers), Holders(peers), Load(peers)
         refs._leader, link, part = a, peers._link(a, "journal", b""), Part(1, (a, b))
         link.give_up("does not answer")
         assert refs._leader is None

@@ -11,13 +11,14 @@ from operator_rig import eventually
 
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cli.status import _state
+from hedgerow.cluster.calls import peers
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node.disk_watch import DiskWatch, can_be_spared
 from hedgerow.cluster.node.protocol import Status
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.replicas import blob_handlers, disk
-from hedgerow.cluster.replicas.messages import GET_MANY, Read
+from hedgerow.cluster.replicas.messages import FETCH
 from hedgerow.cluster.settings import config, setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs import LoggedObjects
@@ -95,7 +96,7 @@ def test_a_node_has_failed_while_the_read_of_one_copy_hangs(tmp_path, monkeypatc
     began, ended, [me] = Event(), Event(), cluster.nodes
     monkeypatch.setattr(LoggedObjects, "_read_many", lambda *_: began.set() or (ended.wait() and [None]))
     monkeypatch.setattr(disk, "PATIENCE_SECONDS", 0)
-    handlers = blob_handlers(cluster, me)
+    handlers = blob_handlers(peers.Peers(cluster, me))
 
     class Peers:
         live = LiveMap(cluster, me, first_map(cluster), None)
@@ -111,7 +112,7 @@ def test_a_node_has_failed_while_the_read_of_one_copy_hangs(tmp_path, monkeypatc
             supervisors.status = lambda _: asyncio.sleep(0, Status("a", 1, True, {}, PROTOCOL))
             supervisors.usage = lambda _: asyncio.sleep(0)
             assert "blobs" not in (await survey.report(me)).stopped
-            reading = asyncio.ensure_future(GET_MANY.call(Peers(), me, [Read("0" * 48, 0, None)]))
+            reading = asyncio.ensure_future(FETCH.call(Peers(), me, ["0" * 48]))
             try:
                 await asyncio.to_thread(began.wait)
                 reading.cancel()
