@@ -66,3 +66,18 @@ def test_an_index_that_is_a_moment_behind_is_up(monkeypatch):
 
 def test_indexes_that_all_lag_alike_after_a_restart_are_not_up(monkeypatch):
     assert surveyed(monkeypatch, repeat(900), logged=5000) == (["indexing"] * 3, -2)
+
+
+def test_too_many_have_failed_while_a_share_has_no_holder():
+    text = "zones = 9\n" + "".join(f'[[nodes]]\nhost = "h{number}"\n' for number in range(9))
+    map = first_map(config.parse(text, Path("/")))
+
+    def spare(down):
+        known = {"whole": True, "refs_serving": True}
+        reports = {
+            it.id: status.NodeReport(it.name, it.zone, it.id not in down, **known) for it in map.machines
+        }
+        return status.spare_failures(map, reports)
+
+    assert spare([it.holders[0] for it in map.index]) == 1
+    assert spare(map.index[0].holders) == -1

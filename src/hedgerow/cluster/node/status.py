@@ -308,6 +308,8 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
             len(map.voters) - majority(map.voters), map.voters, lambda it: not it.refs_serving, by_zone=False
         ),
     )
+    if any(all(reports[id].is_failed() or reports[id].indexing for id in it.holders) for it in map.index):
+        spare = min(spare, -1)
     is_in_doubt = _is_harmed(list(reports.values())) or any(it.same_file is False for it in reports.values())
     return min(spare, 0) if is_in_doubt else spare
 
