@@ -25,3 +25,6 @@ The front had 127 MB at 5,000 merges. At 100,000, in a few very large epochs, it
 ## The routine round
 
 A sweep decoded each op record whole, with its time, and the archive hashed a record for each key. A page is now decoded in one call, as far as its packs and segments.
+
+**No gain was shown.** At about 330 small cycles a second, the collecting keeper's loop took 115 µs a cycle, against 107 in 0.6.0. The other keepers took 52 in both. Those are single runs, 20 minutes apart, and repair had been rewritten between them.
+So collecting itself takes about 60 µs. The rest is repair, which shares its loop. A process of its own is the next thing to try.
