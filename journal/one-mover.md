@@ -29,6 +29,9 @@ Three things differ from [the plan](coding-plan.md).
 - **A holder's report shows its notes of deletions.** It does only if it holds nothing of the object. Two storms in about 90 gave the same fragments for ever.
 - **Machines that agree on the map's version can prove an absence.** [They cannot](bugs/stale_machines_deny_what_only_newcomers_hold.md).
 
+After these fixes, 245 of 246 storms passed. In the other (`replace`, seed 18), one fragment of garbage held up the move, since the two dead machines might have had the rest.
+A node then waits for the collector to call it unpublished, or to delete it. The storms have no such collector.
+
 ## Figures
 
 `benchmarks/moves.py`: only the `blobs` and `keeper` roles, with no TLS, on four cores and one disk in all. The machine had a load of 50 to 60, and other tests shared those cores. Each is one run, so trust the CPU more than the time, and neither far.
