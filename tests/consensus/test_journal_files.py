@@ -177,3 +177,18 @@ def test_a_snapshot_replaces_the_journal_whole_or_not_at_all(monkeypatch, folder
 
 def test_the_store_id_is_read_from_the_record_that_the_engine_writes():
     assert store_id({records.STORE: (records.encode(records.Store(1, "ours", b"")), 1)}) == "ours"
+
+
+@pytest.mark.parametrize("way", ["checkpoint", "repair", "snapshot"])
+def test_the_voters_outlast_the_batch_that_brought_them(folder, way):
+    files, saved = load(folder)
+    voters, position, rows = ("A", "D", "E"), saved.chain.tail, rows_of(saved)
+    if way == "checkpoint":
+        generation = files.begin_checkpoint(STANDING, position, [])
+        files.finish_checkpoint(generation, position, Image.of(rows, voters))
+    elif way == "repair":
+        files.replace_all(STANDING, position, rows, [], voters)
+    else:
+        files.write([Write(Snapshot(3, 1, BLANK, position, {}, rows, voters), STANDING, [], position, [])])
+    files.close()
+    assert Member("A", "A", 1, load(folder)[1]).replica.voters == voters

@@ -206,7 +206,7 @@ class Files:
         """Write a generation's checkpoint, and remove or `keep` the older files. Writes may go on meanwhile."""
 
         def frames() -> Iterator[bytes]:
-            yield (framed := frame(_encode(_Head(image.store, position, image.rows)), 0))
+            yield (framed := frame(_encode(_Head(image.store, position, image.rows, image.voters)), 0))
             offset = len(framed)
             for page in image.pages:
                 yield (framed := frame(page, offset))
