@@ -92,7 +92,7 @@ async def test_only_the_peer_secret_opens_the_port(rig):
         with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             return await reader.read(1)
 
-    right, call = greeting(Secrets(rig.cluster.secrets).peer_secret), frame(Kind.CALL, b"x", b"work")
+    right, call = greeting(Secrets(rig.cluster.secrets).peer_secret + "a"), frame(Kind.CALL, b"x", b"work")
     for sent in (
         f"POST /work HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode(),
         call,
@@ -103,6 +103,16 @@ async def test_only_the_peer_secret_opens_the_port(rig):
     assert await first_byte_of_answer(frame(Kind.HELLO, right))
     assert await rig.peers.call(node, "blobs", "work", b"allowed") == b"allowed"
     assert served == [b"allowed"]
+
+
+@with_rig
+async def test_a_machine_to_which_the_addresses_of_others_lead_counts_once(rig):
+    rig.describe("a b c")
+    await rig.start("a", keeper=False)
+    a, b, _ = map(rig.peers.live.node, "abc")
+    b.ports.update(a.ports)
+    with pytest.raises(Unavailable, match="too few zones"):
+        await rig.fill(1)
 
 
 @with_rig
@@ -142,7 +152,7 @@ async def test_a_home_that_falls_silent_between_calls_is_suspect_before_the_next
     rig.describe("a")
     await rig.start(keeper=False, work=echo)
     node = rig.cluster.node("a")
-    secret = Secrets(rig.cluster.secrets).peer_secret
+    secret = Secrets(rig.cluster.secrets).peer_secret + node.id
     as_home = SimpleNamespace(name="a", host=node.host, ports={"home": node.ports["blobs"]})
     home, blobs = Link(as_home, "home", secret, None), Link(node, "blobs", secret, None)
     for link in home, blobs:

@@ -152,7 +152,7 @@ class Peers:
         if link is None:
             if role == "index" and not self.live.nodes.get(node.id, node).index:
                 raise Unavailable(f"{node.name} holds no index")  # Its link would be suspect for ever.
-            link = self._links[key] = Link(node, role, self._secret + node.serial, self._tls)
+            link = self._links[key] = Link(node, role, self._secret + node.id, self._tls)
             link.on_suspicion = partial(self._announce, link, node, role)
         return link
 

@@ -27,7 +27,7 @@ ECHO = "echo"
 """A method that every listener has."""
 HELD_BYTES = 512 << 20
 """Once the requests in progress, or one caller's unsent answers, add up to this, more are refused."""
-_HELLO_BYTES = 256
+_HELLO_BYTES = 512
 _HELLO_SECONDS = 30
 _ALIVE_SECONDS = 0.2
 
@@ -147,9 +147,12 @@ async def serve(
     hints: Mapping[str, Hint] = {},
     prompts: Mapping[str, Prompt] = {},
 ) -> Listener:
-    """Start listening, and return. Several processes may serve the same role on one port."""
+    """Start listening, and return. Several processes may serve the same role on one port.
+
+    Callers give an id with the secret. Otherwise a machine that has another's address would be counted as both.
+    """
     secrets = Secrets(Path(cluster.secrets))
-    listener = Listener(secrets.peer_secret + me.serial, handlers, hints, prompts)
+    listener = Listener(secrets.peer_secret + me.id, handlers, hints, prompts)
     listener.server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(listener),
         me.listen_host(),

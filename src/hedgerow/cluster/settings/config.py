@@ -69,10 +69,7 @@ class Node(msgspec.Struct, frozen=True):
 
     @property
     def serial(self) -> str:
-        """What follows the name in the id of a machine that was added.
-
-        Callers give it with the secret, so a machine never answers for an earlier one at its address.
-        """
+        """What follows the name in the id of a machine that was added."""
         return self.id.partition("+")[2]
 
     def address(self, role: Role) -> str:
