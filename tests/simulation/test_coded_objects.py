@@ -176,6 +176,24 @@ def test_a_spare_steps_in_and_then_k_gives_way(fault, away, k):
     without_repair(0, NINE, story)
 
 
+@pytest.mark.parametrize("size_bytes", [40, 3000])
+@pytest.mark.parametrize("fault", ["cut off", "restarted"])
+def test_a_put_beside_hung_disks_turns_to_a_machine_that_is_back(fault, size_bytes):
+    async def story(world):
+        await world.start()
+        row = row_of(world, name := object_name(1, data := world.random.randbytes(size_bytes)))
+        row[1].puts_wait_until = row[2].puts_wait_until = 10**6
+        if fault == "restarted":
+            await row[4].crash()
+            world.loop.call_later(4, row[4].start)
+        else:
+            row[4].cut_until = world.loop.now + 4
+        await asyncio.wait_for(row[0].objects.put(name, data), 10)
+        assert held_by_all(world, name).count(WHOLE) == 3
+
+    without_repair(0, FIVE, story)
+
+
 def test_a_put_is_refused_without_a_majority():
     async def story(world):
         await world.start()
@@ -229,6 +247,27 @@ def test_a_fragment_that_was_made_wrongly_is_read_around(number):
         assert await machine.objects.get(name, span_of(data, 500, 600)) == data[500:600]
 
     without_repair(0, FIVE, story)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_the_clips_of_a_bad_fragment_do_not_each_fetch_the_whole_object(is_sealed):
+    async def story(world):
+        async def report_late(body):
+            await asyncio.sleep(0.03)
+            return await report(body)
+
+        await world.start()
+        name, data = await put(world, world.machines["a"], 1 << 20)
+        reader, zeros = (row := row_of(world, name))[-1], bytes(len(data) // 4)
+        [kept] = fragments.stored(name, data, [Held(4, 0)])
+        header = fragments.Fragment(name, Cut(len(data), 4), 0).header(zeros) if is_sealed else kept
+        overwrite(row[0], kept, header[: fragments.HEADER_BYTES] + zeros)
+        report, row[0].handlers["report"] = row[0].handlers["report"], report_late
+        wanted = [(name, span_of(data, at, at + 1000, len(data))) for at in range(0, 30_000, 1000)]
+        assert b"".join(await reader.objects.get_many(wanted)) == data[:30_000]
+        assert reader.received.get("fetch", 0) <= 2.1 * len(data) * is_sealed
+
+    without_repair(0, NINE, story, [])
 
 
 def test_absent_and_lost_are_said_only_when_proved():

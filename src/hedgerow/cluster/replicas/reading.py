@@ -19,7 +19,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, key_of
 from hedgerow.storage.gathering import Wanted
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, epoch_of, is_intact, matches
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, epoch_of, is_intact, passes
 from hedgerow.util.tasks import Cache, abandon, spawn
 
 READS_AT_ONCE = 4096
@@ -132,19 +132,28 @@ class Reader:
             for name, finding in findings.items():
                 if finding.state == "absent" or (method is REPORT and not finding.is_readable):
                     raise self._failure(name, finding)
-            again = [self._follow(it.name, it.span, it.size_bytes, findings[it.name]) for it in failed]
+            again = [self._follow(it, findings[it.name]) for it in failed]
             await self._asker.run(again, partial(bool, method is SKIM))
             for first, search in zip(failed, again, strict=True):
                 self._learn(search, search.lead)
+                first.doubted |= search.doubted
                 if search.data is not None:
                     found[first] = search.data
             if not (failed := [search for search in failed if search not in found]):
                 return found
-        return found | {it: await self._decode(it.name, it.span) for it in failed}
+        for name in sorted({search.name for search in failed}):
+            whole = await self._decode(name)
+            for search in (it for it in failed if it.name == name):
+                span = search.span
+                found[search] = whole[span.offset : span.offset + span.length] if span else whole
+                if not await passes(name, span, found[search]):
+                    raise Unavailable(f"object {name} does not have the bytes that were asked for")
+        return found
 
-    def _follow(self, name: str, span: Span | None, size_bytes: int, finding: Finding) -> Search:
-        """Those that had yet to answer may have what their positions suggest."""
-        map, nearness = self._live.map, self._asker.nearness()
+    def _follow(self, failed: Search, finding: Finding) -> Search:
+        """Those that had yet to answer may have what their positions suggest, unless they may have spoilt a read."""
+        map, nearness, name = self._live.map, self._asker.nearness(), failed.name
+        known = finding.found.keys() | failed.doubted
         leads: dict[int, Lead] = {}
         for id in sorted(finding.found, key=nearness):
             for k, number in finding.found[id].sound:
@@ -155,12 +164,11 @@ class Reader:
         for k, lead in leads.items():
             for layout in map.layouts:
                 for number, ids in _lead(layout, name, nearness, k).holders.items():
-                    lead.holders.setdefault(number, []).extend(id for id in ids if id not in finding.found)
-        return Search(
-            name, span, size_bytes, iter(leads.values()), partial(_lead, map.layout, name, nearness)
-        )
+                    lead.holders.setdefault(number, []).extend(id for id in ids if id not in known)
+        lead_for = partial(_lead, map.layout, name, nearness)
+        return Search(name, failed.span, failed.size_bytes, iter(leads.values()), lead_for)
 
-    async def _decode(self, name: str, span: Span | None) -> Bytes:
+    async def _decode(self, name: str) -> Bytes:
         """A fragment may be sound, and yet have been made wrongly."""
         kept: dict[str, Bytes] = {}
         finding = (await self._inquiry.find(SKIM, [name]))[name]
@@ -174,8 +182,7 @@ class Reader:
 
         def work() -> Bytes:
             for whole in filter(partial(is_intact, name), fragments.decodings(kept)):
-                if matches(name, span, data := whole[span.offset :][: span.length] if span else whole):
-                    return data
+                return whole
             raise Unavailable(f"no intact copy of object {name} can be read")
 
         return await asyncio.to_thread(work)

@@ -260,14 +260,16 @@ class _Put:
                 self._wait(MOST_PATIENCE_SECONDS - seconds, is_hasty=False)
             else:
                 self._slow.update(self._running.values())
-                if self._k > 1:
-                    self._give_way(len(self._holders), max(seconds, MOST_PATIENCE_SECONDS))
+                self._watch(len(self._holders), max(seconds, MOST_PATIENCE_SECONDS))
             self._top_up()
 
         self._timer = asyncio.get_running_loop().call_later(seconds, lose_patience)
 
-    def _give_way(self, count: int, seconds: float) -> None:
-        """If enough have answered for a lower k, and nobody else does for so long, start again without the rest."""
+    def _watch(self, count: int, seconds: float) -> None:
+        """If nobody else answers for so long, start again without them, if enough have answered for a lower k.
+
+        If not, turn to the zones that failed or lagged, as soon as they are well: a hung disk may never answer.
+        """
 
         def decide() -> None:
             if self._ended.done():
@@ -275,10 +277,21 @@ class _Put:
             if len(self._holders) == count > self._placement.layout.f:
                 self._away.update(self._running.values())
                 self._ended.set_exception(_TooFew(f"too few zones took object {self._name} in time"))
-            else:
-                self._give_way(len(self._holders), seconds)
+                return
+            self._watch(len(self._holders), seconds)
+            if len(self._holders) == count:
+                self._forgive()
+                self._top_up()
 
         self._timer = asyncio.get_running_loop().call_later(seconds, decide)
+
+    def _forgive(self) -> None:
+        holders = map(self._placement.by_id.__getitem__, self._holders)
+        taken = {node.zone for node in (*holders, *self._running.values())}
+        self._away.clear()
+        self._failed.clear()
+        self._slow.update(self._running.values())
+        self._untried = sorted((node for node in self._row if node.zone not in taken), key=self._lags)
 
     def _doubt(self, nodes: list[Node]) -> None:
         for node in nodes:
