@@ -38,8 +38,6 @@ PROBES_A_CYCLE = {
     "absent ids": 0.5,
     "scattered ids": 0.25,
     "neighbouring ids": 0.25,
-    "scattered values": 0.25,
-    "neighbouring values": 0.25,
 }
 
 
@@ -104,6 +102,13 @@ def probes(rng: np.random.Generator, position: int, segments: int) -> dict[str, 
     }
 
 
+async def ask(shard: Shard, claims: Claims, upto: int) -> int:
+    """As a cycle does: for the matches of ids, and for the rivals of values."""
+    if claims.exact:
+        return len((await shard.probe(claims, upto)).queries)
+    return len(await shard.overlapping(0, SimpleNamespace(object=""), claims, upto))
+
+
 async def idle() -> None:
     while others := asyncio.all_tasks() - {asyncio.current_task()}:
         await asyncio.wait(others)
@@ -131,6 +136,11 @@ async def load(folder: Path, segments: int) -> None:
             waited = time.perf_counter()
             await shard.advance()
             longest = max(longest, time.perf_counter() - waited)
+            asked = time.thread_time()
+            coming = [claims_of(shard.position // 4 * 4 + step, segments) for step in (4, 6)]
+            log.seconds += time.thread_time() - asked
+            for claims in coming:
+                assert not await ask(shard, claims, shard.position)
             if shard.position > segments // 2 and shard.position % 64 < 4:
                 most_bytes = max(most_bytes, bytes_in(folder) / shard.position)
         await idle()
@@ -138,9 +148,9 @@ async def load(folder: Path, segments: int) -> None:
         for _ in range(PROBES_A_PAUSE):
             for name, (claims, matches) in probes(rng, stop, segments).items():
                 began = time.process_time()
-                found = await shard.probe(claims, stop)
+                found = await ask(shard, claims, stop)
                 seconds[name].append(time.process_time() - began)
-                assert len(found.queries) == matches
+                assert found == matches
     intake = (intake - log.seconds) / segments
     claims = segments * CLAIMS_A_CYCLE
     print(f"files: {bytes_in(folder) / claims:.1f} bytes a claim, at most {most_bytes / CLAIMS_A_CYCLE:.1f}")
@@ -148,12 +158,11 @@ async def load(folder: Path, segments: int) -> None:
         f"other memory: {psutil.Process().memory_info().rss - psutil.Process().memory_info().shared >> 20} MiB"
     )
     print(f"longest wait to take a segment in: {longest * 1e3:.0f} ms")
-    print(f"take in: {intake * 1e3:.3f} ms of CPU a cycle")
+    print(f"take in, and seek every attach's rivals: {intake * 1e3:.3f} ms of CPU a cycle")
     for name, each in seconds.items():
         print(f"probe, {name}: {np.mean(each) * 1e3:.3f} ms of CPU")
     probing = sum(share * np.mean(seconds[name]) for name, share in PROBES_A_CYCLE.items())
-    print(f"probes: {probing * 1e3:.3f} ms of CPU a cycle")
-    print(f"three zones: {(3 * intake + probing) * 1e3:.3f} ms of CPU a cycle")
+    print(f"probes of ids: {probing * 1e3:.3f} ms of CPU a cycle")
     written_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
     print(f"{written_bytes / claims:.1f} bytes written to files for each claim")
 

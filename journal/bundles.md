@@ -24,3 +24,24 @@ compressed by byte plane. Sparser producers will take a little more.
 
 **Also needed.** Liveness, and which keys a segment holds, are now arrays indexed by segment number (`Memo`), so a
 window does no Python for each segment that it matches.
+
+## The work for each value, in C
+
+A scan of scattered keys was 17 times slower than one of keys in import order. The aim was 3 times. **It is missed: about 12 times.**
+
+In a profile of the front, sorting the matches took 16%, searching the bundles' entries 14%, joining their byte planes 5%, and each match's state and kind 7%.
+Now one native pass puts each match at its row, one picks the entries, one joins the planes, and states are asked once for each segment. They were not timed apart.
+
+One node on a very busy machine, a million rows, 2,000 values a job, in turn, in seconds:
+
+| | before | now |
+| --- | --- | --- |
+| scan of 8 scattered keys | 2.00, 1.37, 1.29 | 0.96, 0.73, 1.03 |
+| the front's CPU for it | 1.50, 1.25, 1.20 | 0.83, 0.62, 0.85 |
+| scan of 8 keys in import order | 0.12, 0.08, 0.06 | 0.07, 0.09, 0.07 |
+| `get` of 1,000 ids with 24 scattered keys, one run | 0.49 | 0.41 |
+
+The profile is now flat. The index's process takes another 30 to 40 ns a value, of which the search is about an eighth, and the rest copies and sends 18 bytes.
+So 3 times needs a scan that does not ask the index, and so a bundle that can prove that nothing overlays its entries. That was not built.
+
+A `get` was to be 5 times as fast, and is hardly faster. It visits a segment for nearly every value, at 40 µs each: a third reads and checks a page, and the rest is Python, with no peak. The index is under a tenth.

@@ -39,4 +39,6 @@ Little of the index reached the disk in those 12 s either. Over a long time, add
 a query for over four values of a word goes to all, and the first three runs of a guide wait for a fourth. Filling guides is a ninth of a shard's samples.
 Claims of collected segments also stay longer, since only a merge drops them.
 
+Guides have since come to [hold only ids](values-by-address.md).
+
 With 32 runs, looking for a segment's twin in every roster would have cost about 50 µs. A table of 4 million marks now says when that is needless.

@@ -1,6 +1,6 @@
 # The index: a table in memory, and packed runs
 
-This is the layout of 0.3.0. [Tags](one-table-or-runs.md) have replaced its part for ids.
+This is the layout of 0.3.0. [Tags](one-table-or-runs.md) have replaced its part for ids, and [coverage](values-by-address.md) that for values.
 
 **Problem.** On one machine the three index processes used 13.6 of a cycle's 45 ms, half of it in the kernel. A claim took
 27 to 28 bytes, all of them hot, and merges stalled for seconds. The loser is the index of commit `200b950`: a run for each

@@ -39,4 +39,4 @@ then point at claims that no file has, and rows would vanish. These were weighed
 So a wrong guess about a holder costs a re-read and never an answer. A merge keeps a collected holder's claims while a twin needs
 them. Slots and shards may disagree about the holder, so the engine removes duplicates in the rare answer whose families overlap.
 
-The list costs 24 bytes a segment in each file, so segments of under 16 positions are left out.
+The list costs 24 bytes a segment in each file, so segments of under 16 positions are left out. So, now, are [old ones](an-index-that-starts-at-any-age.md).

@@ -12,6 +12,6 @@ A process that stays open has the same holes in memory. So if it has not looked 
 We thought of counting erasures in the refs. Two timelines reach the same count.
 
 **Cost.** A run has 8 more bytes for each segment. A process's first look-up reads each block of the log in which the index has a hole. Runs of 0.5.0 are made again once, with a warning.
-A process that sleeps through more than 32 stamps loses its caches, and on a node it restarts.
+[A witness](../an-index-that-starts-at-any-age.md) has since removed the first two costs. A process that sleeps through more than 32 stamps loses its caches, and on a node it restarts.
 
 **Test.** `tests/index/test_other_logs.py`, and `test_a_process_that_slept_while_the_store_went_back_and_caught_up_forgets_it` in `tests/identity/test_last_moments.py`.
