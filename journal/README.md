@@ -40,6 +40,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [copy-sends-names-of-payloads](copy-sends-names-of-payloads.md) | A payload that neither the pin nor the receiver had travelled as its hash. | Undone: it [lost imports](bugs/import_is_acknowledged_without_its_audio.md). |
 | [copy-refuses-old-payloads](copy-refuses-old-payloads.md) | A copy refuses to send a payload that the earlier copy kept back. | Replaced: a copy carries content. |
 | [copy-carries-content](copy-carries-content.md) | A copy merges the pins that both stores have, and writes the pin's content over them. | Stands |
+| [notes-that-versions-share](notes-that-versions-share.md) | Notes of reverts and detaches are typed, in tries that versions share. | Stands |
+| [what-a-copy-cannot-know](what-a-copy-cannot-know.md) | A copy names the fields with replaced words, and every pin that it cannot correct. | Stands |
 
 ## The index
 
@@ -55,6 +57,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
 | [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 16 matches a cell, not eight. |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
+| [values-by-address](values-by-address.md) | Values lie on disk by producer and address. It replaces the values of index-layout and guides-to-runs. | Stands |
+| [an-index-that-starts-at-any-age](an-index-that-starts-at-any-age.md) | A run keeps only its newest checkpoints and holders. | Stands |
+| [index-shares](index-shares.md) | Three copies of the index, in shares that move. | Stands |
 
 ## The metadata store
 
@@ -75,6 +80,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | Stands |
 | [cut-links](cut-links.md) | A node that is cut off declines work, and callers avoid one that failed. The leader stays. | Stands |
 | [changing-machines](changing-machines.md) | A node refuses a cluster file that would lose data. | Stands |
+| [changing-voters](changing-voters.md) | A term's opening batch adds or removes one voter. | Stands |
+| [batches-in-bulk](batches-in-bulk.md) | Only the quickest majority, and one more, get each batch at once. | Stands |
 
 ## Objects, garbage and backups
 
@@ -106,6 +113,11 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [incarnations](incarnations.md) | Work lands only in the store that it was prepared for, and files that are not ours are left alone. | Stands |
 | [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands. Objects now come in batches. |
 | [backups-of-small-objects](backups-of-small-objects.md) | A backup asks for many objects at once, and syncs once. | Stands |
+| [coded-objects](coded-objects.md) | Objects are coded as they are written, and a copy is the case k = 1. | Stands |
+| [one-mover](one-mover.md) | A machine takes what it lacks, and one mover gives what is misplaced. | Stands |
+| [counting-links](counting-links.md) | A full collection counts links. | Stands |
+| [backups-that-build-on-the-last](backups-that-build-on-the-last.md) | A backup joins small objects, and builds on the last run. | Stands |
+| [checking-by-epochs](checking-by-epochs.md) | A check goes back a few epochs at a time. | Stands |
 
 ## Serving
 
@@ -148,6 +160,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cells-read-back](cells-read-back.md) | Inferred cells are read back, Series have one rule, and `enrich` has `types`. | Stands |
 | [lightning](lightning.md) | A callback follows Lightning's trainer. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
+| [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
 
 ## Testing and measuring
 
@@ -175,6 +188,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [round-figures](round-figures.md) | 0.4.0 against 0.3.0, with every run. | Record |
 | [one-machine-figures-of-0.5.0](one-machine-figures-of-0.5.0.md) | 0.5.0 against 0.4.0, the baseline and other stores, with every run. | Record |
 | [cost-of-the-corrections](cost-of-the-corrections.md) | The main job on 0.6.0, against 0.5.0. | Record |
+| [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
 
 ## Replaced
 
