@@ -30,7 +30,8 @@ Three things differ from [the plan](coding-plan.md).
 - **Machines that agree on the map's version can prove an absence.** [They cannot](bugs/stale_machines_deny_what_only_newcomers_hold.md).
 
 After these fixes, 245 of 246 storms passed. In the other (`replace`, seed 18), one fragment of garbage held up the move, since the two dead machines might have had the rest.
-A node then waits for the collector to call it unpublished, or to delete it. The storms have no such collector.
+A third machine had restarted beside them, and nothing tells that from two that are cut off and one old disk. So only an operator's word can end the wait.
+`replace` is that word, since it is refused for a running machine, and a silent replaced machine now counts as empty. `retire` is not: passing on silence alone would lose data to one lost disk and a partition.
 
 ## Figures
 

@@ -48,6 +48,7 @@ class Storm:
         """For each machine, the key that was damaged there, and its right bytes."""
         self.away = set()
         self.denied = []
+        self.broken = None
 
     @property
     def machines(self):
@@ -56,7 +57,7 @@ class Storm:
     async def run(self, seconds=40):
         world = self.world
         await world.start()
-        world.loss = 0.01
+        world.loss, world.watch = 0.01, self.watch
         calm = self.random.choice([2, 4, 12])
         chores = [asyncio.create_task(self.repeat(*each)) for each in [(self.use, 0.25), (self.strike, calm)]]
         operating = asyncio.create_task(self.operate(self))
@@ -95,6 +96,7 @@ class Storm:
         name, data = named(machine.objects, epoch, [data]) if is_chosen else (object_name(epoch, data), data)
         await machine.objects.put(name, data)
         self.acknowledged[name] = data
+        self.world.watch()
 
     async def try_put(self, machine):
         with suppress(Unavailable):
@@ -202,23 +204,33 @@ class Storm:
             await machine.crash()
             machine.lose_disk(to_old=False)
 
+    def owns_up(self, machine):
+        """Whether `status` counts it as failed. Once it is whole, that must be for an acknowledged object."""
+        progress, wanted = machine.disk.progress(), map(name_of, machine.disk.wanted())
+        return not machine.is_whole() or (
+            progress.missing > progress.beyond_repair and self.acknowledged.keys() & wanted
+        )
+
+    def watch(self):
+        """A keeper would swallow the error, so the next `check` raises it."""
+        try:
+            self.check()
+        except Broken as error:
+            self.broken = error
+
     def check(self):
-        """Each object survives the loss of any f zones, counting those that lost data and still say so."""
+        """Each object survives the loss of any f zones, of which those that lost data and still say so are some."""
+        if self.broken:
+            raise self.broken
         machines, held = self.machines, defaultdict(set)
         self.away &= set(machines)
-        self.harmed = {
-            it
-            for it in self.harmed & set(machines)
-            if it in self.away
-            or not it.is_whole()
-            or self.acknowledged.keys() & map(name_of, it.disk.wanted())
-        }
+        self.harmed = {it for it in self.harmed & set(machines) if it in self.away or self.owns_up(it)}
         self.rotten = {
             it: rot for it, rot in self.rotten.items() if it in machines and self.is_rotten(it, *rot)
         }
         excused = self.excused()
         for machine in machines:
-            for key in machine.held_keys() - set(self.rotten.get(machine, ())):
+            for key in machine.held_keys() if machine.node.zone not in excused else ():
                 held[name_of(key)].add((machine.node.zone, held_of(key)))
         for name in self.acknowledged:
             if not survives(frozenset(held[name]), self.world.map.f - len(excused)):

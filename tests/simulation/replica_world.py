@@ -7,7 +7,7 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -29,7 +29,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import pieces
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import writes
-from hedgerow.storage.object_logs.objects import keys_in
+from hedgerow.storage.object_logs.objects import LoggedObjects, keys_in
 from hedgerow.storage.objects import Absent
 
 GIVE_UP_SECONDS = 1.2
@@ -129,7 +129,9 @@ class Journal:
 
     async def _call(self, method, map):
         await self._travel()
-        answer = await method(map)
+        before, answer = self._world.map, await method(map)
+        if self._world.map is not before:
+            self._world.watch()
         await self._travel()
         return answer
 
@@ -227,6 +229,8 @@ class World:
         self.loss = 0.0
         """The share of messages that are lost. Three times as many are slow."""
         self.bugs = []
+        self.watch = lambda: None
+        """It is called right after each step by which the system could uncover an object."""
         self._tasks = set()
 
     @property
@@ -258,6 +262,12 @@ class World:
     def replace(self, old, new):
         self.change(changes.replaced, old, machine_of(self.make_machine(new).node))
         self.machines[new].start()
+
+    @contextmanager
+    def watching(self, context):
+        with context:
+            self.watch()
+            yield
 
     def has_moved(self):
         return len(self.map.layouts) == 1
@@ -291,6 +301,15 @@ def stamp_of_contents(catalog, epoch):
     return repr(sorted((path.name, crc32(path.read_bytes())) for path in files)).encode()
 
 
+def watched(world, step):
+    def then_watch(*arguments):
+        result = step(*arguments)
+        world.watch()
+        return result
+
+    return then_watch
+
+
 def note_surprise(world, _, *arguments):
     """A keeper starts again after any error, which would hide a bug."""
     errors = [it for it in arguments if isinstance(it, Exception)]
@@ -315,6 +334,9 @@ def simulate(seed, names, story, settings=(), is_coded=False):
             (writes, "write_and_close", world.write),
             (FolderObjects, "room", lambda self: 1 << 40),
             (Disk, "free_share", lambda self: 0.5),
+            (LoggedObjects, "remove", watched(world, LoggedObjects.remove)),
+            (Disk, "stop_wanting", watched(world, Disk.stop_wanting)),
+            (Disk, "declared_whole", lambda disk, whole=Disk.declared_whole: world.watching(whole(disk))),
             *settings,
         ]:
             stack.enter_context(patch.object(target, name, value))

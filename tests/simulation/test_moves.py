@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from itertools import product
 
 import pytest
 from replica_storm import ALL_FAULTS, Storm
@@ -110,6 +111,7 @@ STORIES = {
     "dead": (FIVE, True, do_without),
     "zones": ("a1 a2 b c d1 d2 e", True, change_zones),
 }
+ONCE_FAILED = [("replace", 18)]
 
 
 def run(story, seed, planted=(), faults=ALL_FAULTS):
@@ -119,7 +121,6 @@ def run(story, seed, planted=(), faults=ALL_FAULTS):
     )
 
 
-@pytest.mark.parametrize("seed", range(SEEDS))
-@pytest.mark.parametrize("story", STORIES)
+@pytest.mark.parametrize("story, seed", sorted({*product(STORIES, range(SEEDS)), *ONCE_FAILED}))
 def test_no_acknowledged_object_is_lost_or_denied_and_each_ends_in_its_place(story, seed):
     run(story, seed)

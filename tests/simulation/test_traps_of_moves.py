@@ -13,6 +13,7 @@ from hedgerow.cluster.map import changes, coverage
 from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
+from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
 from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
@@ -27,6 +28,7 @@ FIVE = "a b c d e"
 async def filled(world, count=10):
     await world.start()
     storm = Storm(world, sizes=[300])
+    world.watch = storm.watch
     for _ in range(count):
         await storm.put(world.machines["a"])
     await asyncio.sleep(1)
@@ -301,3 +303,64 @@ def test_a_full_owner_keeps_no_other_from_being_given_its_copies():
         return -1 if objects.path.parent.name == "a1" else 1 << 40
 
     simulate(0, "a1 a2 a3", story, [(FolderObjects, "room", room)])
+
+
+async def beyond_reach(world):
+    """Of one object's four holders, one loses its fragment while two others are down. Returns those two."""
+    storm = await filled(world, 1)
+    [(name, data)] = storm.acknowledged.items()
+    rotten, _, *down = (world.machines[it.id] for it in world.placement.owners(name, 2))
+    for machine in down:
+        await machine.crash()
+    storm.rot(rotten)
+    return name, data, down
+
+
+def test_an_object_that_only_replaced_machines_could_complete_is_lost_and_holds_up_no_move():
+    async def story(world):
+        name, _, down = await beyond_reach(world)
+        for machine in down:
+            world.replace(machine.node.id, new := machine.node.id + "2")
+        await world.until(world.has_moved, 60)
+        await asyncio.sleep(2 * world.map_lag + 0.1)
+        with pytest.raises(Lost):
+            await world.machines[new].objects.get(name)
+        await world.until(lambda: any(it.disk.progress().beyond_repair for it in world.machines.values()))
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
+
+
+def test_but_a_move_waits_for_a_retiring_machine_that_may_come_back_with_it():
+    async def story(world):
+        name, data, down = await beyond_reach(world)
+        await world.add("f g")
+        world.retire(" ".join(it.node.id for it in down))
+        await asyncio.sleep(60)
+        assert not world.has_moved() and any(it.disk.progress().stuck for it in world.machines.values())
+        down[0].start()
+        await world.until(world.has_moved)
+        assert await world.machines["f"].objects.get(name) == data
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
+
+
+def test_what_a_node_could_not_rebuild_counts_as_missing_as_soon_as_it_is_whole():
+    async def story(world):
+        storm, counts = await filled(world, 1), []
+        emptied = world.machines[world.placement.owners(*storm.acknowledged, 2)[0].id]
+        world.watch = lambda: counts.append(emptied.disk.progress().missing)
+        await restart(emptied, lambda: emptied.lose_disk(to_old=False))
+        assert counts[0] == 1
+
+    async def scan_unless_catching_up(self, scan=keeper.Keeper._scan_forever):
+        if asyncio.get_running_loop().time() > 1:
+            await self._whole.wait()
+        await asyncio.sleep(0.1)
+        await scan(self)
+
+    faults = [
+        (keeper.Keeper, "_scan_forever", scan_unless_catching_up),
+        (keeper.Keeper, "_mend", lambda _: asyncio.sleep(0)),
+        (Maker, "make", lambda *_: asyncio.sleep(0, {})),
+    ]
+    simulate(0, FIVE, story, SMALL_PIECES + faults, is_coded=True)

@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import random
 import signal
+import threading
 
 import pytest
 
@@ -331,3 +332,19 @@ def test_records_are_found_when_their_hashes_are_bunched(tmp_path, part):
     objects.list_names(1)
     assert (tmp_path / "00000001" / "index").stat().st_size > 1500 * 32
     assert LoggedObjects(tmp_path).holding(object_name(1, data) for data in contents) == set(stored)
+
+
+def test_a_record_that_is_being_erased_is_absent_and_not_damaged(tmp_path, monkeypatch):
+    doomed, *_ = store(objects := LoggedObjects(tmp_path), *noise(1000, 100))
+    objects.list_names(1)
+    is_zeroed, may_end, save = threading.Event(), threading.Event(), listing.Listing._save
+    monkeypatch.setattr(listing.Listing, "_save", lambda *it: (is_zeroed.set(), may_end.wait(), save(*it)))
+    monkeypatch.setattr(listing.time, "sleep", lambda _: may_end.set())
+    (erasing := threading.Thread(target=objects.remove, args=[[doomed]])).start()
+    is_zeroed.wait()
+    try:
+        with pytest.raises(Absent):
+            asyncio.run(LoggedObjects(tmp_path).get(doomed))
+    finally:
+        may_end.set()
+        erasing.join()

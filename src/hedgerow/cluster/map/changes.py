@@ -49,7 +49,7 @@ def succeeded(map: Map, id: str, new: Machine) -> Map:
     if (old := _machine(map, id)).state == "joining" and old.succeeds:
         map = _uninvited(map, old)
         old = _machine(map, old.succeeds)
-    new = replace(replaced(map, old.id, new).machines[-1], name=old.name, state="joining", succeeds=old.id)
+    new = replace(replaced(map, old.id, new).machines[-1], name=old.name, state="joining")
     return _next(map, machines=(*_with_machine(map, replace(old, name=old.id + REPLACED)).machines, new))
 
 
@@ -114,7 +114,8 @@ def replaced(map: Map, id: str, new: Machine) -> Map:
         raise InvalidInput(f"{old.name} is {old.state}, and has no place that another could take")
     if old.name == new.name:
         map = _with_machine(map, replace(old, name=id + REPLACED))
-    machines = _with_machines(map, [replace(new, zone=old.zone, storage=old.storage)], {id: "retiring"})
+    new = replace(new, zone=old.zone, storage=old.storage, succeeds=id)
+    machines = _with_machines(map, [new], {id: "retiring"})
     if id not in map.layout.machines:
         return _moving(map, machines, map.layout.f, map.layout.k)
     ids = tuple(new.id if each == id else each for each in map.layout.machines)

@@ -409,10 +409,18 @@ class LoggedObjects(FolderObjects):
                 )
             return None
 
+        def logged() -> Bytes | None:
+            with suppress(Damaged):
+                return self._with_log(epoch_of(name), read)
+            # The index lists a record until its erasure has ended.
+            with suppress(FileNotFoundError), changing(self.epoch_folder(epoch_of(name))):
+                pass
+            return self._with_log(epoch_of(name), read)
+
         try:
             return super()._read(name, offset, length)
         except Absent:
-            if (data := self._with_log(epoch_of(name), read)) is None:
+            if (data := logged()) is None:
                 raise
             return data
 

@@ -106,6 +106,7 @@ class Keeper:
 
     async def _stay_whole(self) -> NoReturn:
         await self._whole.wait()
+        await self._scan()  # What it could not rebuild must count as missing from the first.
         with self._disk.declared_whole():
             logger.info("%s has caught up, and is whole", self._live.me.name)
             while self._disk.is_whole():
