@@ -3,8 +3,10 @@
 import asyncio
 import os
 from contextlib import suppress
+from functools import partial
 
 import pytest
+from msgspec import msgpack
 from replica_storm import Broken
 from replica_world import SMALL_PIECES, simulate
 
@@ -17,6 +19,7 @@ from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, Held, held_of, key_of, name_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
+from hedgerow.storage.securing import secure
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 FIVE, NINE, FIFTEEN = (" ".join("abcdefghijklmno"[:count]) for count in (5, 9, 15))
@@ -268,6 +271,36 @@ def test_the_clips_of_a_bad_fragment_do_not_each_fetch_the_whole_object(is_seale
         assert reader.received.get("fetch", 0) <= 2.1 * len(data) * is_sealed
 
     without_repair(0, NINE, story, [])
+
+
+def test_reuse_with_a_machine_down_stores_only_the_fragments_that_are_lacking():
+    async def story(world):
+        await world.start()
+        name, data = await put(world, world.machines["a"], 3000)
+        objects = (row := row_of(world, name))[0].objects
+        await row[1].crash()
+        [kept] = fragments.stored(name, data, [Held(2, 2)])
+        overwrite(row[2], kept, bytes(len(kept)))
+        assert await secure(objects, [name]) == {}
+        assert (await objects.verify_copies([name]))[name].is_covered
+        assert [len(it.disk.objects.list_kept(1)) for it in row] == [1, 1, 2, 1, 1]
+
+    without_repair(0, FIVE, story)
+
+
+def test_an_object_that_moves_between_looks_is_found_though_machines_are_not_whole():
+    async def story(world):
+        async def miss_once(machine, report, _):
+            machine.handlers["report"] = report
+            return msgpack.encode(messages.Reports(None, [messages.Found([], [], False, False)]))
+
+        await world.start()
+        name, _ = await put(world, writer := world.machines["a"], 3000)
+        for machine in row_of(world, name)[1:]:
+            machine.handlers["report"] = partial(miss_once, machine, machine.handlers["report"])
+        assert (await writer.objects.verify_copies([name]))[name].is_covered
+
+    without_repair(0, FIVE, story)
 
 
 def test_absent_and_lost_are_said_only_when_proved():

@@ -40,7 +40,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
             if not KEY.fullmatch(key) or not await offload(len(data), is_sound, key, data):
                 raise Unavailable(f"the bytes that arrived are not those of {key}")
         with using_reserve(head.uses_reserve), putting_cold(head.is_cold):
-            return msgpack.encode(await holder.take(head.since, kept))
+            return msgpack.encode(await holder.take(head.since, kept, is_again=head.is_again))
 
     async def read(body: bytes) -> Body:
         disk.used_at = time.monotonic()

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Found, Reports, Taken
-from hedgerow.storage.coding.keys import held_of
+from hedgerow.storage.coding.keys import held_of, name_of
 from hedgerow.storage.objects import Bytes, epoch_of
 
 
@@ -15,12 +15,17 @@ class Holder:
         self._disk = disk
         self._live = live
 
-    async def take(self, since: int, kept: Mapping[str, Bytes]) -> Taken:
+    async def take(self, since: int, kept: Mapping[str, Bytes], *, is_again: bool) -> Taken:
         """Store what a writer will count, unless it wrote for a layout that has been fenced off.
 
         The fence is read after the write. So whoever raises it, and then lists the disk, misses no put that counts.
         """
         if (fence := self._live.map.layout.since) <= since:
+            if is_again:  # A log would keep both records for good.
+                keys, damaged, _ = await self._disk.objects.look(set(map(name_of, kept)), verifies=True)
+                kept = {
+                    key: it for key, it in kept.items() if key in damaged or key not in keys[name_of(key)]
+                }
             puts = [self._disk.objects.start_put(key, data) for key, data in kept.items()]
             await (puts[0] if len(puts) == 1 else asyncio.gather(*puts))
             fence = self._disk.fence()

@@ -55,7 +55,9 @@ class Inquiry:
             findings, is_timely = await self._round(method, list(names), until_readable, suspects)
             for name, finding in findings.items():
                 is_proved = name in earlier and finding.repeats(earlier[name])
-                if finding.is_readable or (is_timely if finding.state == "unknown" else is_proved):
+                if finding.state == "unknown":  # If all have answered, callers take it for gone.
+                    is_proved = is_timely and (is_proved or len(finding.found) < len(self._placement().nodes))
+                if finding.is_readable or is_proved:
                     settled[name] = finding
             earlier = findings
             if not (names := [name for name in names if name not in settled]):

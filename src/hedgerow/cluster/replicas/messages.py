@@ -19,6 +19,7 @@ from hedgerow.storage.cold import is_cold
 from hedgerow.storage.copies import Verdict
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
+from hedgerow.storage.securing import is_again
 
 N = TypeVar("N", int, str)
 _LENGTH_BYTES = 4
@@ -49,6 +50,7 @@ class PutHead(NamedTuple):
     since: int
     uses_reserve: bool
     is_cold: bool
+    is_again: bool
     lengths: dict[str, int]
     """By key."""
 
@@ -66,7 +68,8 @@ class _Put:
         self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]
     ) -> asyncio.Future[bytes]:
         """The answer counts only once it is `taken`, and has passed its `check`."""
-        head = PutHead(since, reserve_is_open(), is_cold(), {key: size_of(it) for key, it in kept.items()})
+        lengths = {key: size_of(it) for key, it in kept.items()}
+        head = PutHead(since, reserve_is_open(), is_cold(), is_again(), lengths)
         try:
             return peers.start(node, "blobs", self.name, _joined(head, chain(*kept.values())))
         except Unavailable as error:

@@ -25,6 +25,7 @@ from hedgerow.storage.coding.codec import NUMBERS
 from hedgerow.storage.coding.keys import Held, key_of
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.objects import Bytes, epoch_of
+from hedgerow.storage.securing import is_again
 from hedgerow.util.tasks import abandon, offload, spawn
 
 BACKLOG_BYTES = 48 << 20
@@ -116,7 +117,8 @@ class Writer:
             self.load.end(node, began, size_of(parts), share)
 
         if is_own:
-            spawn(self._holder.take(since, {key: b"".join(parts)})).add_done_callback(note)
+            taking = self._holder.take(since, {key: b"".join(parts)}, is_again=is_again())
+            spawn(taking).add_done_callback(note)
         else:
             PUT.start(self._peers, node, since, {key: parts}).add_done_callback(note)
         return copy
