@@ -116,3 +116,22 @@ def test_a_backup_of_an_earlier_format_is_joined_once_its_store_has_moved_on(tmp
     old.backup(folder)
     assert (len(joined(folder)), objects(folder)) == (1, {})
     assert_restores(folder, old)
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_a_copy_that_shares_its_files_by_hard_links_keeps_what_is_collected(store, folder, is_promoted):  # noqa: F811
+    def link_objects(source, target):
+        (os.link if "objects" in Path(source).parts else shutil.copy2)(source, target)
+
+    before = state(store)
+    shutil.copytree(folder, older := folder.parent / "older", copy_function=link_objects)
+    if is_promoted:
+        hedgerow.restore(folder, folder)
+        store = hedgerow.connect(folder)
+    store.delete_branch("open", force=True)
+    store.gc()
+    assert is_promoted or store.backup(folder).objects == 0
+    assert b"open-0" not in stored_bytes(folder)
+    assert_restores(folder, store)
+    assert not hedgerow.connect(older).check().findings
+    assert state(hedgerow.connect(older)) == before

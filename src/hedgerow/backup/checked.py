@@ -23,7 +23,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.joined import Joined, JoinedObjects, join
-from hedgerow.storage.objects import Bytes, Span, epoch_of, object_name
+from hedgerow.storage.objects import Bytes, Span, epoch_of
 from hedgerow.storage.refs import Refs
 from hedgerow.storage.syncing import sync_file_system, sync_folder, syncs_whole
 
@@ -145,13 +145,8 @@ class CheckedObjects(JoinedObjects):
         await self._in_thread("write", lambda: self.remove_loose(list(found)))
 
     def _write_joined(self, objects: Mapping[str, Bytes]) -> None:
-        """It is made durable as an object is, and then moved."""
         file, data = join(objects)
-        self._write(draft := object_name(epoch_of(min(objects)), data), data)
-        self._make_subfolder(self.joined_folder)
-        os.rename(self.file(draft), self.joined_folder / file)
-        sync_folder(self.joined_folder)
-        self.remove_loose([draft])
+        self.write_joined(str(self.joined_folder / file), epoch_of(min(objects)), data)
         self._sums[file] = _print(file, os.stat(self.joined_folder / file))
 
     def _sync_folders(self, epochs: set[int]) -> None:

@@ -18,7 +18,17 @@ from numpy.typing import NDArray
 
 from hedgerow.storage.folder import FolderObjects, read_without_waiting
 from hedgerow.storage.object_logs.records import LogFile
-from hedgerow.storage.objects import NAME_LENGTH, Absent, Bytes, Damaged, Place, epoch_of, epoch_prefix
+from hedgerow.storage.objects import (
+    NAME_LENGTH,
+    Absent,
+    Bytes,
+    Damaged,
+    Place,
+    epoch_of,
+    epoch_prefix,
+    object_name,
+)
+from hedgerow.storage.syncing import sync_folder
 
 Index: TypeAlias = NDArray[Any]
 
@@ -26,6 +36,7 @@ _FILE = re.compile(r"([0-9a-f]{8})-([0-9a-f]{8})-([0-9a-f]{8})-[0-9a-f]{16}")
 _NAME_BYTES = NAME_LENGTH // 2
 _ENTRY = np.dtype([("name", f"S{_NAME_BYTES}"), ("offset", "<u4"), ("length", "<u4")])
 _INDEXES_KEPT = 64
+_TRIES = 4
 
 
 class Joined(NamedTuple):
@@ -141,20 +152,41 @@ class JoinedObjects(FolderObjects):
     remove_loose = FolderObjects.remove
 
     def remove_joined(self, names: Sequence[str]) -> list[str]:
-        """It needs no room. Returns the files that it changed."""
+        """Returns the files that it changed. It needs no room, unless one has other hard links."""
         changed = []
         for joined, own in self._by_file(names).items():
-            with suppress(FileNotFoundError), self._open(joined, os.O_RDWR) as (descriptor, contents):
-                for at in (found := contents.find(own)):
-                    _zero(descriptor, contents.slots.item(at) * _ENTRY.itemsize, _ENTRY.itemsize)
-                if len(found):
+            with suppress(FileNotFoundError):
+                if self._erase(joined, own):
+                    changed.append(joined.file)
+        return changed
+
+    def write_joined(self, file: str, epoch: int, data: Bytes) -> None:
+        """It is made durable as an object of that epoch is, and then moved."""
+        self._write(draft := object_name(epoch, data), data)
+        self._make_subfolder(self.joined_folder)
+        os.rename(self.file(draft), file)
+        sync_folder(self.joined_folder)
+        self.remove_loose([draft])
+
+    def _erase(self, joined: Joined, names: Sequence[str]) -> bool:
+        """A file with other links is replaced by a copy first, since they may be an older backup's."""
+        for _ in range(_TRIES):
+            with self._open(joined, os.O_RDWR) as (descriptor, contents):
+                if not len(found := contents.find(names)):
+                    return False
+                opened, named = LogFile(descriptor, 0, True), os.stat(joined.file)
+                if named.st_nlink > 1:
+                    self.write_joined(joined.file, joined.first_epoch, opened.read(0, opened.size))
+                elif os.path.samestat(opened.status, named):  # Or else another process has just replaced it.
+                    for at in found:
+                        _zero(descriptor, contents.slots.item(at) * _ENTRY.itemsize, _ENTRY.itemsize)
                     os.fdatasync(descriptor)  # So that no entry outlives its object.
                     _zero_gaps(descriptor, contents, found, joined.entries * _ENTRY.itemsize)
-                    changed.append(joined.file)
                     self._contents.pop(joined.file, None)
-                if 0 < len(found) == len(contents.names):
-                    os.unlink(joined.file)
-        return changed
+                    if len(found) == len(contents.names):
+                        os.unlink(joined.file)
+                    return True
+        raise OSError(errno.ESTALE, "a file of joined objects keeps being linked or replaced")
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         if (data := super()._read_now(name, offset, length)) is None and self._contents:
