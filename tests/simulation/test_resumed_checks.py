@@ -3,14 +3,19 @@
 import asyncio
 from contextlib import suppress
 from itertools import count
+from unittest import mock
 
 import pytest
 from history import collect
-from test_uploads import SMALL_PARTS, Lab
+from test_uploads import SMALL_PARTS, Lab, clip
 from world import simulate
 
-from hedgerow.collect import check, keys, progress
+from hedgerow.client.uploads import as_part
+from hedgerow.collect import check, epochs, keys, progress
+from hedgerow.engine.payloads import parts
 from hedgerow.errors import Unavailable
+from hedgerow.service.uploads import PutPart
+from hedgerow.storage.objects import epoch_of
 
 SETTINGS = [*SMALL_PARTS, (progress, "SAVE_SECONDS", 0), (check, "_PACKS_A_STEP", 2)]
 
@@ -71,6 +76,43 @@ def test_the_two_runs_verify_just_what_one_does(verified):
 
     runs = (simulate(0, lambda world, calls=calls: story(world, calls), SETTINGS) for calls in count(0, 25))
     assert len(set(iter(runs.__next__, None))) >= 5
+
+
+def test_a_lost_part_that_is_newer_than_the_commit_that_names_it_is_not_missed():
+    async def story(world, calls):
+        lab = await aged(world)
+        await lab.history.branch("slow")
+        early = await epochs.current(lab.other.engine.refs)
+        slow, resume = await world.start(), asyncio.Event()
+        find = parts.find
+
+        async def late(engine, *args, **named):
+            if engine is slow.engine:
+                await resume.wait()
+            return await find(engine, *args, **named)
+
+        with mock.patch.object(parts, "find", late):
+            writing = asyncio.create_task(lab.upload(slow, "slow", "gh"))
+            await asyncio.sleep(0.3)
+            await epochs.open_next(lab.other.engine.refs)
+            before = set(world.objects.stored)
+            await lab.other.request(PutPart("main"), as_part(map(clip, "gh")))
+            (part,) = world.objects.stored.keys() - before
+            resume.set()
+            assert epoch_of((await writing).id) == early.epoch < epoch_of(part)
+        for step in range(2):
+            await lab.history.add("main", {f"n{step}": step})
+        await collect(lab.other)
+        assert (await check.check(lab.other.engine)).orphaned == 0
+        del world.objects.stored[part]
+        if not await interrupt(lab, calls):
+            return None
+        report = await check.check(lab.other.engine)
+        assert [it.object for it in report.findings] == [part]
+        return report.resumed
+
+    runs = (simulate(0, lambda world, calls=calls: story(world, calls), SETTINGS) for calls in count(0, 40))
+    assert any(set(iter(runs.__next__, None)))
 
 
 @pytest.mark.parametrize("meanwhile", ["merged and lost", "collected", "a day passes"])

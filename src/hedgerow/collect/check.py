@@ -8,9 +8,10 @@ What it cannot read is neither passed nor reported as lost. Unless a proven loss
 
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -41,9 +42,10 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
+from hedgerow.format.published import names_from
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import NotingLosses, Verdict, verify_copies
-from hedgerow.storage.objects import Absent, Lost, epoch_of
+from hedgerow.storage.objects import Absent, Lost, epoch_of, hash_of
 from hedgerow.util.tasks import abandon, finish, map_limited, spawn
 
 MAX_FINDINGS = 1000
@@ -99,7 +101,8 @@ class _Check:
         self._closed = 0
         self._done: list[int] = []
         """The totals of the epochs before that one, which was the oldest that was open."""
-        self._untidy: list[int] = []
+        self._orphans: dict[int, bytes] = {}
+        """Their hashes, by epoch. An older commit may yet name a part."""
         self._unrecorded = Unrecorded(engine)
         self._indexes = dict(engine.index.copies())
         self._index_failure: Unavailable | None = None
@@ -133,7 +136,7 @@ class _Check:
         await self._conclude()
         if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
-                await untidy.note(engine.refs, self._untidy)
+                await untidy.note(engine.refs, self._orphans)
         await progress.save(engine.refs, None)
         return report
 
@@ -181,14 +184,17 @@ class _Check:
     async def _verify_step(self, step: _Step, stored: set[int]) -> None:
         is_spared = await sparing.spared(self._engine)
         own = (epoch for epoch in step.epochs if epoch in stored or self._upkeep.hashes(epoch))
-        for epoch in sorted(filter(self._is_due, {*own, *step.held})):
-            before, held = self._totals(), step.held.get(epoch, set()) | self._upkeep.of(epoch)
+        for epoch in sorted({*(due := set(filter(self._is_due, own))), *step.held}):
+            before, held = self._totals(), step.held.get(epoch, set())
+            held |= self._upkeep.of(epoch) if epoch in due else set()
             await self._verify(sorted(held), epoch, step.riding)
             if epoch < self._closed:
-                listed = await self._engine.objects.names(epoch) if epoch in step.epochs else []
-                count = sum(not is_spared(name) for name in set(listed) - held - self._counts.of(epoch))
-                self._report.orphaned += count
-                self._untidy += [epoch] * bool(count)
+                listed = await self._engine.objects.names(epoch) if epoch in due else []
+                earlier = names_from(epoch, self._orphans.pop(epoch, b""))
+                orphans = earlier.union(filterfalse(is_spared, listed)) - held - self._counts.of(epoch)
+                self._report.orphaned += len(orphans) - len(earlier)
+                if orphans:
+                    self._orphans[epoch] = b"".join(map(hash_of, orphans))
                 sums = zip(self._done, self._totals(), before, strict=True)
                 self._done = [done + new - old for done, new, old in sums]
         await self._test_index(step.segments)
@@ -291,8 +297,9 @@ class _Check:
             if self._is_due(epoch := epoch_of(name)):
                 self._waiting[epoch].add(name)
 
-    def _keep(self, number: int, segment: Segment) -> None:
-        if self._is_due(epoch := epoch_of(segment.object)):
+    def _keep(self, number: int, segment: Segment, is_unmet: bool = False) -> None:
+        """`is_unmet` if the interrupted check never came to the commit that needs it."""
+        if self._is_due(epoch := epoch_of(segment.object)) or is_unmet:
             self._segments[epoch][number] = segment
 
     async def _read_step(self, stop: int) -> _Step:
@@ -300,9 +307,7 @@ class _Check:
         first, commits = await self._walk(stop)
         op_ids = {it: commit.op_id for it, commit in commits.items()}
         looking = spawn(self._follow("the op records", partial(self._unrecorded.look_for, op_ids)))
-        await finish(
-            [looking, spawn(self._follow("the log", partial(self._find_segments, commits.values())))]
-        )
+        await finish([looking, spawn(self._follow("the log", partial(self._find_segments, commits)))])
         riding, segments = await self._riding(), dict[int, Segment]()
         held, self._packs = self._packs, defaultdict(set)
         for epoch in [epoch for epoch in self._segments if epoch >= first]:
@@ -359,10 +364,11 @@ class _Check:
             self._lose(what, f"the record that it made commit {commit_id} is gone, so {fate}")
             self._report.unrecorded += 1
 
-    async def _find_segments(self, commits: Iterable[Outline]) -> None:
-        numbers, seals, met = set[int](), dict[int, bytes](), set[int]()
-        for commit in commits:
+    async def _find_segments(self, commits: Mapping[Pointer, Outline]) -> None:
+        numbers, seals, met, unmet = set[int](), dict[int, bytes](), set[int](), set[int]()
+        for commit_id, commit in commits.items():
             numbers.update(commit.segments)
+            unmet.update(commit.segments if epoch_of(commit_id) < self._earlier.first else ())
             seals.update(zip(commit.segments, commit.seals, strict=False))  # Format 1 has none.
         while wave := numbers - met:
             met |= wave
@@ -370,8 +376,9 @@ class _Check:
                 if segment is None:
                     self._lose(f"segment {number}", "its entry in the log is erased")
                     continue
-                self._keep(number, segment)
+                self._keep(number, segment, number in unmet)
                 numbers.update(segment.parts)
+                unmet.update(segment.parts if number in unmet else ())
                 if seals.get(number) not in (None, segment.seal()):
                     self._is_unreadable = True
                     self._report.damaged += 1
