@@ -18,7 +18,7 @@ Being counted is then -1 and a link +1, in either order, so the log and the ledg
 A pack that is lost after it was counted costs nothing until it is garbage. Then all is counted again.
 
 **Deleting.** Listing every epoch had silently covered crashes, holds, spared objects and absent nodes. Each now leaves a note of its epoch. A queue of names would grow for as long as a node is away.
-So garbage that comes back into an old epoch, as from a late put, waits for `check` or, if it was never published, for the rounds' patrol.
+So garbage that comes back into an old epoch, as from a late put, waits for `check` or for [a patrol](bugs/garbage_that_the_tally_forgot.md).
 
 **What the simulator caught.** `test_tally.py` compares with a plain mark. Its second seed showed a leak: a collection died between recording a pack as gone and saving its counts, and the next skipped the pack without deleting it.
 Reading that trace showed worse. A collection that frees in several turns kept its guard between them, so a late repeat of "spare this" could have undone the next turn's condemning. Each turn now takes a new guard. Seven planted faults are caught.

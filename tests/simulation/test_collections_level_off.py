@@ -5,7 +5,7 @@ from history import History, collect
 from test_tally import SMALL_TABLES
 from world import simulate
 
-from hedgerow.collect import counts, keys
+from hedgerow.collect import counts, keys, tidying
 from hedgerow.collect.tracing import Tracer
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import pack, records
@@ -61,7 +61,23 @@ def test_it_asks_only_about_new_packs_and_garbage(inline_keys, packs_read):
             await process.request(messages.Describe(kept[1]))
         await history.verify()
 
-    simulate(0, story, [*SMALL_TABLES, (counts, "INLINE_KEYS", inline_keys)])
+    settings = (counts, "INLINE_KEYS", inline_keys), (tidying, "PATROLLED_ENTRIES", 0)
+    simulate(0, story, [*SMALL_TABLES, *settings])
+
+
+def test_its_patrol_lists_only_a_few_old_epochs():
+    async def story(world):
+        history, _ = await aged(world, 20)
+        process, listed = history.processes[0], []
+
+        async def note(method, *args):
+            listed.extend(args * (method == "names"))
+
+        process.before_call = note
+        await collect(process)
+        assert 2 <= len(listed) <= 4 + 3
+
+    simulate(0, story, [*SMALL_TABLES, (tidying, "PATROLLED_ENTRIES", 48)])
 
 
 def test_a_trunk_that_is_deleted_costs_only_what_no_other_ref_holds(packs_read):

@@ -175,6 +175,50 @@ def test_a_collection_leaves_just_what_a_mark_reaches(seed, caplog):
     assert "reads all history" not in caplog.text
 
 
+@pytest.mark.parametrize("collections_between", [0, 1])
+def test_a_part_that_was_appended_twice_goes_with_its_last_row(collections_between):
+    async def story(world):
+        lab = await Lab.open(world)
+        committer = lab.subject.engine.committer
+        append = committer.append
+
+        async def twice(*args):
+            await append(*args)
+            return await append(*args)
+
+        committer.append = twice
+        await lab.history.branch("job")
+        await lab.upload(lab.subject, "job", "gh")
+        for _ in range(collections_between):
+            await collect(lab.other)
+            assert lab.stored() == set("abgh")
+        await lab.history.delete("job")
+        await collect(lab.other)
+        assert lab.stored() == set("ab")
+        await lab.verify()
+
+    simulate(0, story, SMALL_PARTS)
+
+
+@pytest.mark.parametrize(("budget", "collections"), [(1000, 1), (8, 40)])
+def test_garbage_that_comes_back_goes_again_with_no_check(budget, collections):
+    async def story(world):
+        lab = await Lab.open(world)
+        await lab.rounds(3)
+        before = dict(world.objects.stored)
+        for _ in range(3):
+            await collect(lab.other)
+        back = before.keys() - world.objects.stored.keys()
+        assert pack.split(lab.dropped.id)[0] in back
+        world.objects.stored |= before
+        for _ in range(collections):
+            await collect(lab.other)
+        assert back.isdisjoint(world.objects.stored)
+        await lab.verify()
+
+    simulate(0, story, [*SMALL_PARTS, (tidying, "PATROLLED_ENTRIES", budget)])
+
+
 async def _nothing(*_):
     pass
 

@@ -113,8 +113,7 @@ class Tally:
             await self._hold([_Linked.by(name, await self._tracer.trace(name)) for name in staying], held)
         segments = Counter(await self._segment_links(self._unheld[name] for name in garbage.packs))
         garbage.dropped.update(segments)
-        free = await self._without_links({*segments, *_of_kind(_SEGMENT, loose)} - held, garbage)
-        await self._add_segments(garbage, [int(node[1:]) for node in free], before, choice)
+        await self._add_segments(garbage, {*segments, *_of_kind(_SEGMENT, loose)}, held, before, choice)
         return garbage
 
     async def release(self, garbage: Garbage) -> None:
@@ -242,19 +241,27 @@ class Tally:
             raise Miscounted(f"more packs link to {min(left, key=left.__getitem__)} than were counted")
         return [node for node, count in left.items() if not count]
 
-    async def _add_segments(self, garbage: Garbage, free: list[int], before: int, choice: Choice) -> None:
+    async def _add_segments(
+        self, garbage: Garbage, suspects: set[str], held: set[str], before: int, choice: Choice
+    ) -> None:
         """An append that was repeated makes two entries. An object goes only with all of its own."""
-        found: dict[int, Segment] = {}
-        async for number, segment in logparts.chosen(self._engine, free):
+
+        async def free(nodes: Iterable[str]) -> list[int]:
+            return [int(node[1:]) for node in await self._without_links(set(nodes) - held, garbage)]
+
+        found, others = dict[int, Segment](), dict[int, Segment]()
+        async for number, segment in logparts.chosen(self._engine, await free(suspects)):
             if segment is None:
                 garbage.erased.append(number)
             elif epoch_of(segment.object) < before:
                 found[number] = segment
-        names, shared = {it.object for it in found.values()}, set[str]()
+        names = {it.object for it in found.values()}
         for span in await self.spans(set(map(epoch_of, names))):
             async for number, segment in logparts.entries(self._engine, span.start, span[-1]):
                 if segment and segment.object in names and number not in found:
-                    shared.add(segment.object)
+                    others[number] = segment
+        found |= {number: others.pop(number) for number in await free(map(_segment, others))}
+        shared = {it.object for it in others.values()}
         parts = {it.object for it in found.values() if it.producer == records.PART_PRODUCER} - shared
         garbage.parts = set(await choice(sorted(parts), True))
         garbage.twins = [number for number, it in found.items() if it.object in shared]

@@ -1,5 +1,7 @@
 """The end of a full collection: deleting the garbage that only a listing shows."""
 
+import random
+
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, untidy
 from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.collect.tally import Tally, gone
@@ -10,6 +12,10 @@ from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import map_limited
 
 _EPOCHS_AT_ONCE = 64
+PATROLLED_ENTRIES = 1000
+_NEW_A_PATROLLED = 8
+_ENTRIES_A_LISTING = 16
+"""A collection patrols old epochs with about that many entries of the log, or with a share of the new ones."""
 
 
 class Tidier:
@@ -27,6 +33,7 @@ class Tidier:
         listed = {name: decode(entry.value, type=list[int]) for name, entry in notes.items()}
         self._noted = {epoch for each in listed.values() for epoch in each if epoch < new.stop}
         stored = await engine.objects.epochs()
+        await self._patrol([epoch for epoch in stored if 0 < epoch < new.start], new)
         if not self._noted.isdisjoint(stored):
             await self._find_upkeep()
         due = [epoch for epoch in stored if epoch in new or epoch in self._noted]
@@ -39,6 +46,21 @@ class Tidier:
             return await untidy.note(engine.refs, new)
         done = ({keys.UNTIDY + name: notes[name].revision} for name in notes if listed[name][-1] < new.stop)
         await map_limited(lambda guard: engine.refs.commit(guard, dict.fromkeys(guard)), done, keys.LANES)
+
+    async def _patrol(self, old: list[int], new: range) -> None:
+        """Take some old epochs for untidy, since a late put or an old disk brings garbage back with no note.
+
+        One that is too large for what is left is taken by lot, so that the mean cost holds.
+        """
+        spans = self._tally.spans
+        left = max(PATROLLED_ENTRIES, sum(map(len, await spans(new))) // _NEW_A_PATROLLED)
+        start = random.randrange(len(old)) if old else 0
+        for epoch in old[start:] + old[:start]:
+            cost = _ENTRIES_A_LISTING + sum(map(len, await spans([epoch])))
+            if random.randrange(cost) >= left:
+                return
+            self._noted.add(epoch)
+            left -= cost
 
     async def _find_upkeep(self) -> None:
         async for name in mark.upkeep(self._engine, swept=0):
