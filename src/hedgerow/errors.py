@@ -64,6 +64,16 @@ class Unavailable(HedgerowError):
         self.op_id = op_id
 
 
+@public()
+class SourceChanged(HedgerowError):
+    """The sample `id` links to audio at `place`, which is gone, has other bytes, or cannot be read from here."""
+
+    def __init__(self, message: str, id: str = "", place: str = "") -> None:
+        super().__init__(message)
+        self.id = id
+        self.place = place
+
+
 class Unsettled:
     """Refusals of one try, by a store that could not be asked to stop any earlier try of the op id."""
 

@@ -12,8 +12,9 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 from hedgerow.api.column_names import IMPORTER
+from hedgerow.api.limits import ABSORBED
 from hedgerow.api.request import Access, IfProtected, Request
-from hedgerow.errors import Unauthorized
+from hedgerow.errors import InvalidInput, Unauthorized
 
 _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
@@ -82,6 +83,8 @@ class Caller(msgspec.Struct, frozen=True):
     def admit(self, request: Request[Any]) -> Permit:
         self.require(request.access)
         target = request.target
+        if target == ABSORBED:
+            raise InvalidInput(f"the name {target!r} is the store's own")
         if request.access != "read" and not self._covers(target):
             asked = "the whole store" if target is None else repr(target)
             raise Unauthorized(

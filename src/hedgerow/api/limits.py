@@ -13,6 +13,9 @@ MAX_NAME_BYTES = 512
 MAX_COLUMN_NAME_BYTES = 200
 MAX_MESSAGE_BYTES = 4096
 
+ABSORBED = "/absorbed/"
+"""The hidden branch that holds the bytes of absorbed links. No request may change it."""
+
 COMMIT_ID = re.compile(r"[0-9a-f]{50}")
 SHORT_COMMIT_ID = re.compile(r"(?P<start>[0-9a-f]{8,49})(?:\.(?P<position>[0-9a-f]{2}))?")
 BARE_EPOCH = re.compile(r"00[0-9]{6,13}|0000[0-9a-f]{4,11}")

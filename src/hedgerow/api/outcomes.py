@@ -133,11 +133,13 @@ class Copied(msgspec.Struct, frozen=True):
     bytes: int = 0
     lost: int = 0
     """The objects that its source has lost, and that it went without, since no branch or pin shows them."""
+    linked: int = 0
+    """The clips that branches and pins show, and whose audio it lacks, since only their sources have it."""
 
 
 @public()
 class Finding(msgspec.Struct, frozen=True):
-    problem: Literal["missing", "damaged"]
+    problem: Literal["missing", "damaged", "source"]
     object: str
     detail: str
 
@@ -161,3 +163,7 @@ class Checked(msgspec.Struct, array_like=True, tag="checked"):
     """How many of the missing are records of op ids, and no objects."""
     resumed: int = 0
     """How many of the objects were verified by an interrupted check, from which this one went on."""
+    linked: int = 0
+    """The clips that were read from their sources."""
+    changed_sources: int = 0
+    """How many of those are gone, changed or unreadable."""

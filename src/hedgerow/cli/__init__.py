@@ -29,6 +29,7 @@ COMMANDS = {
     "backup": ("backup:backup", "Copy the whole store, with its history, to a folder."),
     "restore": ("backup:restore", "Fill an empty store from a backup."),
     "import": ("corpus:import_", "Import a corpus from disk."),
+    "link": ("link:link", "Name the places that rows may link to, and store linked audio."),
     "attach": ("corpus:attach", "Attach keys from a CSV, JSON Lines or Parquet file."),
     "remove": ("undo:remove", "Take samples off a branch, with their keys."),
     "detach": ("undo:detach", "Take a producer's values off a branch."),

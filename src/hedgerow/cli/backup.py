@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -14,6 +15,7 @@ from hedgerow.api.outcomes import Copied
 from hedgerow.cli.novelty import making_store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_result, safe
+from hedgerow.client.admin import links
 
 
 @click.command()
@@ -30,6 +32,7 @@ def backup(store: tuple[str, str | None, float], folder: str, verify: bool, as_j
         copied = hedgerow.connect(*store).backup(folder, verify=verify, progress=progress)
     checked = "Every object was read." if verify else "Files that have not changed were not read again."
     state = f"has all that its branches and pins show, {_lack(copied)}" if copied.lost else "is whole"
+    state += ", apart from linked audio" * bool(copied.linked)
     _report(copied, as_json, f"The backup in {safe(folder)} {state}. {checked}")
 
 
@@ -53,9 +56,11 @@ def _lack(copied: Copied) -> str:
 
 @contextmanager
 def _progress() -> Iterator[Callable[[int], object]]:
-    with tqdm(unit="B", unit_scale=True, disable=None, leave=False) as bar:
+    with tqdm(unit="B", unit_scale=True, disable=None, leave=False) as bar, warnings.catch_warnings():
+        warnings.simplefilter("ignore", links.LinksLeftOut)  # `_report` says it.
         yield lambda done: bar.update(done - bar.n)
 
 
 def _report(copied: Copied, as_json: bool, ending: str) -> None:
+    ending += f" It lacks {links.left_out(copied.linked)}." * bool(copied.linked)
     echo_result(as_json, copied, f"Copied {copied.objects:,} objects, {copied.bytes / 1e6:,.1f} MB. {ending}")

@@ -27,11 +27,15 @@ def check(store: Store, as_json: bool) -> None:
             f"Checked {report.objects:,} objects: {report.missing:,} missing, {report.damaged:,} damaged, "
             f"{report.short_of_copies:,} short of copies. {report.orphaned:,} others are orphaned."
         )
+        if report.linked:
+            click.echo(
+                f"Read the sources of {report.linked:,} linked clips: {report.changed_sources:,} gone or changed."
+            )
         if report.resumed:
             click.echo(
                 f"It went on from an interrupted check, which had verified {report.resumed:,} of them."
             )
         if report.kept:
             click.echo(f"Note: {report.kept}.")
-    if report.missing or report.damaged:
+    if report.missing or report.damaged or report.changed_sources:
         raise SystemExit(EXIT_FAILED)

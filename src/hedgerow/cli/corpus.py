@@ -15,6 +15,7 @@ from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.novelty import making_branch
 from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
 from hedgerow.cli.output import describe_counts, echo_json, safe
+from hedgerow.client.links.buckets import SCHEME
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.times import UNITS
@@ -27,6 +28,12 @@ def _parse_types(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) 
     if "" in types:
         raise click.BadParameter("write it as COLUMN=TYPE")
     return types
+
+
+def _folder_or_url(context: click.Context, parameter: click.Parameter, given: str | None) -> object:
+    if given is None or given.startswith(SCHEME):
+        return given
+    return click.Path(exists=True, file_okay=False).convert(given, parameter, context)
 
 
 def _table_options(command: Callback) -> Callback:
@@ -94,7 +101,7 @@ def _run(job: Callable[..., Report], summary: Callable[[Report], str], as_json: 
 @click.option("--audio/--no-audio", default=True, help="--no-audio imports the rows alone.")
 @click.option("--audio-column", metavar="NAME", help="The column, or tar suffix, that holds the audio.")
 @click.option(
-    "--audio-root", type=click.Path(exists=True, file_okay=False), help="Where relative paths start."
+    "--audio-root", callback=_folder_or_url, metavar="DIRECTORY", help="Where relative paths start."
 )
 @click.option(
     "--skip", multiple=True, metavar="PATTERN", help="Leave out files and folders, by name or path."
@@ -117,21 +124,24 @@ def _run(job: Callable[..., Report], summary: Callable[[Report], str], as_json: 
 )
 @click.option("--replace", is_flag=True, help="Correct rows that differ.")
 @click.option("--restore", is_flag=True, help="As --replace, and also bring back rows that were removed.")
+@click.option("--link", is_flag=True, help="Keep each clip's place, not its bytes. See `hedgerow link`.")
 @click.option("--in-order", is_flag=True, help="Write one batch at a time, to keep the corpus's order.")
 @new_store_option
 @json_option
 def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **options: Any) -> None:
-    """Import the corpus at PATH into a branch, which is made if need be.
+    """Import the corpus at PATH, or s3://bucket/prefix, into a branch, which is made if need be.
 
     Rows that cannot be imported are listed by file and line, and the exit status is then 1.
     Run it again after a crash or a fix: it adds exactly what is missing.
     """
+
+    def summary(report: Report) -> str:
+        clips = f"; clips: {report.linked:,} linked, {report.stored:,} stored" * options["link"]
+        why = " (they had to be cut, converted or unpacked)" * bool(report.stored)
+        return f"Imported {report.format} into {into}: {describe_counts(report)}{clips}{why}"
+
     with making_branch(store, into):
-        _run(
-            lambda **watchers: import_corpus(store, path, into, **options, **watchers),
-            lambda r: f"Imported {r.format} into {into}: {describe_counts(r)}",
-            as_json,
-        )
+        _run(lambda **watchers: import_corpus(store, path, into, **options, **watchers), summary, as_json)
 
 
 @click.command()

@@ -24,6 +24,7 @@ from hedgerow.errors import (
     Unreached,
     Unsettled,
 )
+from hedgerow.format.links import LINK
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.messages import BarTries, ImportRows, Operation
 from hedgerow.util import giving_up
@@ -130,6 +131,15 @@ class Session:
             raise refusal from None  # This call's lost try has landed.
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
+        answer, table = self.exchange_links(request, data)
+        if table is not None and table.schema.get_field_index(LINK) >= 0:
+            from hedgerow.client.links.fetching import filled  # Few clients need it.
+
+            table = filled(table)
+        return answer, table
+
+    def exchange_links(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
+        """`exchange`, but it leaves linked payloads unread."""
         request = _checked(request)
         is_given_up = giving_up.watch()
         timeout = max(self.timeout, request.least_timeout)

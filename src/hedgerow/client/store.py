@@ -327,8 +327,13 @@ class Store:
         return self._await(messages.Collect(self.session.call(messages.GetEpoch())))
 
     def check(self) -> Checked:
-        """Verify every copy of all that a branch or pin holds, and count the orphans."""
-        return self._await(messages.Check(os.urandom(8).hex()))
+        """Verify every copy of all that a branch or pin holds, and count the orphans.
+
+        It also reads, from this process, the sources of the linked audio that they show.
+        """
+        from hedgerow.client.admin import links
+
+        return links.check(self.session, self._await(messages.Check(os.urandom(8).hex())))
 
     def _await(self, request: Request[T | Failure | None]) -> T:
         while (answer := self.session.call(request)) is None:

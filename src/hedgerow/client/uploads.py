@@ -15,6 +15,7 @@ from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.errors import InvalidInput, OpIdReused, Unavailable
 from hedgerow.format import keyed_rows, payloads
+from hedgerow.format.links import LINK
 from hedgerow.service.messages import ImportRows
 from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
 from hedgerow.util.threads import Pool
@@ -29,7 +30,8 @@ Call: TypeAlias = Callable[..., Any]
 
 
 def import_rows(call: Call, request: ImportRows, data: pa.Table) -> Any:
-    if (plain := _worth_dividing(data)) is None:
+    is_linked = request.is_measured and LINK in data.column_names  # Only the importer makes links.
+    if (plain := data if is_linked else _worth_dividing(data)) is None:
         return call(request, data)
     try:
         return _upload(call, request, plain)

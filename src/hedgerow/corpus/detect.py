@@ -54,7 +54,7 @@ class Source(NamedTuple):
 
 def find_sources(patterns: list[str], reading: Reading) -> list[Source]:
     sources = []
-    for path in (Path(name) for pattern in patterns for name in _expand(pattern)):
+    for path in (Path(name) for pattern in patterns for name in expand(pattern)):
         if not path.exists():
             raise NotFound(f"{path}: no such file or folder")
         if not path.is_dir() and not path.is_file():
@@ -68,13 +68,13 @@ def find_sources(patterns: list[str], reading: Reading) -> list[Source]:
     return sources
 
 
-def _expand(pattern: str) -> Iterator[str]:
+def expand(pattern: str) -> Iterator[str]:
     """Expands `{000..511}`, and `_OP_0..511_CL_` as NeMo spells it."""
     if os.path.lexists(pattern) or not (match := _RANGE.search(pattern)):
         yield pattern
         return
     for number in range(int(match[1]), max(int(match[1]), int(match[2])) + 1):
-        yield from _expand(f"{pattern[: match.start()]}{number:0{len(match[1])}}{pattern[match.end() :]}")
+        yield from expand(f"{pattern[: match.start()]}{number:0{len(match[1])}}{pattern[match.end() :]}")
 
 
 def _named_file(path: Path, reading: Reading) -> tuple[str, Path]:

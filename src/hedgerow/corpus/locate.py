@@ -45,7 +45,10 @@ class Locator:
         if self._options.strip_path and written.startswith(self._options.strip_path):
             written = written.removeprefix(self._options.strip_path).lstrip("/")
         if ":" in written and _URL.match(written):
-            return Unreadable(f"its audio is a URL, which is never fetched: {written}")
+            unless = " outside a place that `hedgerow link add` names" * written.startswith("s3://")
+            return self._options.path_of_url(written) or Unreadable(
+                f"its audio is a URL, which is never fetched{unless}: {written}"
+            )
         if ":" in written and (member := _IN_ZIP.fullmatch(written)):
             archive = self(member[1])
             return Span(archive, int(member[2]), int(member[3])) if isinstance(archive, str) else archive

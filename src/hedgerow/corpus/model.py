@@ -40,6 +40,8 @@ class Options:
     quoting: bool | None = None
     trim: bool | None = None
     encoding: str = "utf-8"
+    path_of_url: Callable[[str], str | None] = lambda _: None
+    """The importer sets it. See `Mirror.path_if_placed`."""
 
     def prefix_for(self, path: Path) -> str:
         file, folder = path.name.partition(".")[0], path.absolute().parent.name
@@ -199,6 +201,9 @@ class Chunk:
     )  # the columns that were added to say where each row is in its payload
     defaults: Sequence[frozenset[str]] = ()  # those of each `Row`, or none at all
     partitions: frozenset[str] = frozenset()  # the columns that come from the names of folders
+    origins: Sequence[
+        Span | None
+    ] = ()  # once audio is read to be linked, where a file has each payload as it is
 
     def is_untyped(self, name: str) -> bool:
         return self.untyped or name in self.partitions
@@ -208,15 +213,20 @@ class Chunk:
 
     def __getitem__(self, rows: slice) -> Chunk:
         audio, lines, guesses = self.audio[rows], self.lines[rows], self.guesses[rows]
-        table, defaults = self.table[rows], self.defaults[rows]
-        return replace(self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults)
+        table, defaults, origins = self.table[rows], self.defaults[rows], self.origins[rows]
+        return replace(
+            self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults, origins=origins
+        )
 
     def take(self, rows: list[int]) -> Chunk:
         audio, lines = [self.audio[row] for row in rows], [self.lines[row] for row in rows]
         guesses = self.guesses and [self.guesses[row] for row in rows]
         table = self.table.take(pa.array(rows, pa.int64()))
         defaults = self.defaults and [self.defaults[row] for row in rows]
-        return replace(self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults)
+        origins = self.origins and [self.origins[row] for row in rows]
+        return replace(
+            self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults, origins=origins
+        )
 
     def without(self, causes: Mapping[int, str]) -> Iterator[Chunk | Problem]:
         """Turns these rows into problems."""
@@ -325,6 +335,9 @@ class Report:
     problems: list[Problem] = field(default_factory=list)
     removed: int = 0
     """The values that rows lost on being given another payload."""
+    linked: int = 0
+    stored: int = 0
+    """With `link`, the clips that were given as links, and those that had to be cut, converted or unpacked."""
 
 
 @dataclass(frozen=True)
@@ -334,8 +347,12 @@ class Tally:
     report: Report
     on_problem: Callable[[Problem], object] | None
     on_progress: Callable[[Report], object] | None
+    shown: Callable[[str], str] = str  # as in `Mirror`
 
     def leave_out(self, problem: Problem) -> None:
+        problem = msgspec.structs.replace(
+            problem, file=self.shown(problem.file), message=self.shown(problem.message)
+        )
         self.report.left_out += problem.rows
         if len(self.report.problems) < PROBLEMS_KEPT:
             self.report.problems.append(problem)

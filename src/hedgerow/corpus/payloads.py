@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.corpus import sound
+from hedgerow.corpus import mirror, sound
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
@@ -43,6 +43,7 @@ MAX_PAYLOAD_BYTES = 1 << 30
 _BYTES_A_SECOND = 1 << 16  # roughly, of a segment that is not cut yet
 
 _last_command = threading.local()  # segments of one recording are usually neighbours
+_last_download = threading.local()
 
 
 class _Piece(NamedTuple):
@@ -51,7 +52,9 @@ class _Piece(NamedTuple):
     rest: Chunk  # what did not fit
 
 
-def with_payloads(items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds) -> Iterator[Chunk | Problem]:
+def with_payloads(
+    items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds, with_origins: bool = False
+) -> Iterator[Chunk | Problem]:
     """Adds a `payload` column, and turns rows whose audio cannot be read into problems."""
     pending: deque[Future[_Piece] | Chunk] = deque()  # a chunk here has not been started
     rows_per_piece = 16
@@ -62,7 +65,7 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds) -
             if place < len(pending) and isinstance(chunk := pending[place], Chunk):
                 if place and sum(isinstance(entry, Future) for entry in pending) >= 2 * jobs:
                     return
-                pending[place] = pool.submit(_load_piece, chunk[:rows_per_piece], bounds)
+                pending[place] = pool.submit(_load_piece, chunk[:rows_per_piece], bounds, with_origins)
                 if len(chunk) > rows_per_piece:
                     pending.insert(place + 1, chunk[rows_per_piece:])
 
@@ -72,7 +75,7 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds) -
         assert isinstance(first, Future)
         loaded, problems, rest = first.result()
         if not loaded and not problems:
-            loaded, problems, rest = _load_piece(rest, bounds, on_turn=True)
+            loaded, problems, rest = _load_piece(rest, bounds, with_origins, on_turn=True)
         fitting = (len(loaded) + len(problems)) * PIECE_BYTES * 3 // 4 // max(1, loaded.table.nbytes)
         rows_per_piece = max(1, min(fitting, 8 * rows_per_piece, 1 << 16))
         if rest:
@@ -96,29 +99,41 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds) -
             yield from finish_first()
 
 
-def _load_piece(chunk: Chunk, bounds: Bounds, on_turn: bool = False) -> _Piece:
+def _load_piece(chunk: Chunk, bounds: Bounds, with_origins: bool, on_turn: bool = False) -> _Piece:
     payloads = _read_plain_files(chunk.audio, bounds)
-    problems, kept = [], []
+    problems, kept, cut = [], list[int](), set()
     if payloads is None or any(bounds.hidden(audio, chunk.file) for audio in chunk.audio[: len(payloads)]):
         values, size = [], 0
         for row, audio in enumerate(chunk.audio):
             if not on_turn and _size(audio) > LARGE_BYTES:
                 break
             try:
-                values.append(_checked(audio, chunk.file, bounds))
-                kept.append(row)
+                payload, is_cut = _checked(audio, chunk.file, bounds)
             except BadRow as error:
                 problems.append(chunk.problem(row, str(error)))
                 continue
+            if is_cut:
+                cut.add(len(kept))
+            values.append(payload)
+            kept.append(row)
             size += len(values[-1] or b"")
             if size >= PIECE_BYTES:
                 break
         payloads = _as_column(values)
     loaded = chunk.take(kept) if problems else chunk[: len(payloads)]
+    if with_origins:
+        origins = [None if row in cut else _origin(audio) for row, audio in enumerate(loaded.audio)]
+        loaded = replace(loaded, origins=origins)
     loaded = replace(
         loaded, table=loaded.table.add_column(1, "payload", payloads), audio=[None] * len(loaded)
     )
     return _Piece(loaded, problems, chunk[len(payloads) + len(problems) :])
+
+
+def _origin(audio: Audio) -> Span | None:
+    if isinstance(recording := recording_of(audio), str):
+        return Span(recording, 0, None)
+    return recording if isinstance(recording, Span) and not recording.unpacked else None
 
 
 def _size(audio: Audio) -> float:
@@ -139,18 +154,21 @@ def _as_column(payloads: list[bytes | None]) -> pa.Array:
     return pa.Array.from_buffers(pa.binary(), 1, [None, ends, pa.py_buffer(payloads[0])])
 
 
-def _checked(audio: Audio, manifest: str, bounds: Bounds) -> bytes | None:
-    """One row's payload. Raises BadRow."""
-    if (payload := _load(audio)) and (objection := bounds.objection(audio, payload)):
+def _checked(audio: Audio, manifest: str, bounds: Bounds) -> tuple[bytes | None, bool]:
+    """One row's payload, and whether it was cut. Raises BadRow."""
+    payload, is_cut = _load(audio)
+    if payload and (objection := bounds.objection(audio, payload)):
         raise BadRow(objection)
     bounds.require_shown(audio, manifest)
-    return payload
+    return payload, is_cut
 
 
 def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     """The usual case, quickly: the first rows' payloads, if each is a whole file with nothing wrong."""
     heads = type(audio[0]) is Head and set(map(type, audio)) == {Head}
     names = [head.recording for head in audio] if heads else audio  # type: ignore[union-attr]
+    if any(map(mirror.remote, names)):
+        return None
     try:
         paths = os.fsencode("\0".join(names) + "\0")  # type: ignore[arg-type]
     except TypeError:
@@ -197,16 +215,16 @@ def shape_of(recording: Recording) -> sound.Shape | None:
 
 def _source(recording: Recording) -> str | bytes:
     """The path of a file that can be read, which need not all be, or else the audio's bytes."""
-    if not isinstance(recording, str):
+    if not isinstance(recording, str) or mirror.remote(recording):
         return _read(recording)
     _file_size(recording)
     return recording
 
 
-def _load(audio: Audio) -> bytes | None:
+def _load(audio: Audio) -> tuple[bytes | None, bool]:
     assert not isinstance(audio, Timed)
     if (recording := recording_of(audio)) is None:
-        return None
+        return None, False
     source = _source(recording)
     try:
         if sound.is_cut_short(source):
@@ -222,8 +240,8 @@ def _load(audio: Audio) -> bytes | None:
             raise BadRow(audio.doubt)
         audio = Segment(source, 0.0, audio.duration)
     if isinstance(audio, Segment) and (part := sound.cut(source, audio)):
-        return part
-    return _read(source) if isinstance(source, str) else source
+        return part, True
+    return _read(source) if isinstance(source, str) else source, False
 
 
 def _read(recording: Recording) -> bytes:
@@ -234,6 +252,8 @@ def _read(recording: Recording) -> bytes:
             data = _run(text)
         case Span(path, offset, size, unpacked):
             data = unpacked(offset, size or 0) if unpacked else _read_span(path, offset, size)
+        case str(path) if url := mirror.remote(path):
+            data = _download(path, url)
         case str(path):
             data = _read_span(path, 0, _file_size(path))
         case _:
@@ -259,23 +279,37 @@ def _file_size(path: str) -> int:
 
 
 def _read_span(path: str, offset: int, size: int | None) -> bytes:
-    available = _file_size(path) - offset
-    try:
-        with open(path, "rb") as file:
-            if size is None:
-                header = os.pread(file.fileno(), 8, offset) if available > 0 else b""
-                if not header.startswith(b"RIFF"):
-                    raise BadRow(f"there is no WAV file at byte {offset} of {path}")
-                size = 8 + int.from_bytes(header[4:], "little")
-            if size > MAX_PAYLOAD_BYTES:
-                raise BadRow(f"its audio is over 1 GiB: {path}")
-            file.seek(offset)
-            data = file.read(size)
-    except OSError as error:
-        raise BadRow(f"cannot read {path}: {error.strerror}") from None
-    if len(data) < size:
+    if size is None:
+        if not (header := _read_some(path, offset, 8)).startswith(b"RIFF"):
+            raise BadRow(f"there is no WAV file at byte {offset} of {path}")
+        size = 8 + int.from_bytes(header[4:], "little")
+    if size > MAX_PAYLOAD_BYTES:
+        raise BadRow(f"its audio is over 1 GiB: {path}")
+    if len(data := _read_some(path, offset, size)) < size:
         raise BadRow(f"its audio is cut short: {path}")
     return data
+
+
+def _read_some(path: str, offset: int, size: int) -> bytes:
+    if url := mirror.remote(path):
+        return mirror.read(url, offset, size)
+    if offset >= _file_size(path):
+        return b""
+    try:
+        with open(path, "rb") as file:
+            file.seek(offset)
+            return file.read(size)
+    except OSError as error:
+        raise BadRow(f"cannot read {path}: {error.strerror}") from None
+
+
+def _download(path: str, url: str) -> bytes:
+    if getattr(_last_download, "path", None) != path:
+        if len(data := mirror.read(url, 0, MAX_PAYLOAD_BYTES + 1)) > MAX_PAYLOAD_BYTES:
+            raise BadRow(f"its audio is over 1 GiB: {url}")
+        _last_download.path, _last_download.data = path, data
+    kept: bytes = _last_download.data
+    return kept
 
 
 def _run(command: str) -> bytes:

@@ -30,7 +30,7 @@ def entries(folder: str | Path, options: Options) -> tuple[list[str], list[str]]
             (folders if entry.is_dir() else files).append(entry.name)
     if options.skip:
         files, folders = (
-            [n for n in each if not _is_skipped(folder, n, options)] for each in (files, folders)
+            [n for n in each if not is_skipped(folder, n, options)] for each in (files, folders)
         )
     return files, folders
 
@@ -49,7 +49,7 @@ def anchored(patterns: Iterable[str], roots: Collection[str | os.PathLike[str]])
     return list(dict.fromkeys(found))
 
 
-def _is_skipped(folder: str | Path, name: str, options: Options) -> bool:
+def is_skipped(folder: str | Path, name: str, options: Options) -> bool:
     return any(
         fnmatch(os.path.abspath(os.path.join(folder, name)) if "/" in pattern else name, pattern)
         for pattern in options.skip
@@ -73,7 +73,7 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     for folder in sorted(folders.union(*(each.parents for each in folders))):
         for name, (kind, pattern) in _TABLE_LOGS.items():
             is_log = any(re.fullmatch(pattern, each) for each in glob.iglob("*", root_dir=folder / name))
-            if is_log and not _is_skipped(folder, name, options):
+            if is_log and not is_skipped(folder, name, options):
                 raise InvalidInput(
                     f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
                     f"plain Parquet, or to read every file, use --skip {name}"
@@ -106,7 +106,7 @@ def has_clips(folder: Path, options: Options) -> bool:
     """Unlike `clips_under`, it need not list a whole folder."""
     with os.scandir(folder) as found:
         for entry in found:
-            if entry.name[0] == "." or _is_skipped(folder, entry.name, options):
+            if entry.name[0] == "." or is_skipped(folder, entry.name, options):
                 continue
             if not entry.is_dir() and is_audio_file(entry.name):
                 return True

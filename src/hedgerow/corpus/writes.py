@@ -14,11 +14,17 @@ import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
 from hedgerow.api.column_names import IMPORTER
+from hedgerow.client.admin import links
+from hedgerow.client.links.buckets import SCHEME
+from hedgerow.client.links.fetching import READS_AT_ONCE
 from hedgerow.client.op_ids import signed
+from hedgerow.corpus import mirroring
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
 from hedgerow.corpus.corrections import corrections, require_same_spelling, without_defaults, without_guesses
 from hedgerow.corpus.durations import were_changed, with_keys
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.linking import Linker, with_links
+from hedgerow.corpus.mirror import Mirror
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.paths import ids_of
@@ -48,6 +54,17 @@ class _Written(NamedTuple):
     refused: set[str]
 
 
+class _How(NamedTuple):
+    settings: Options
+    replace: bool
+    restore: bool
+    message: str
+    jobs: int
+    in_order: bool
+    linker: Linker | None
+    reads_bucket: bool
+
+
 def import_corpus(
     store: Store,
     path: PathLike | Iterable[PathLike],
@@ -58,6 +75,7 @@ def import_corpus(
     message: str = "",
     jobs: int = 8,
     in_order: bool = False,
+    link: bool = False,
     on_problem: Callable[[Problem], object] | None = None,
     on_progress: Callable[[Report], object] | None = None,
     **options: Any,
@@ -69,25 +87,48 @@ def import_corpus(
     With `replace`, the corpus's columns correct the branch's rows. With `restore` they also bring back removed ones.
     Batches land in any order. `in_order` keeps the corpus's, for a repeatable digest, and halves the memory. It is
     off since it takes up to twice as long: see `journal/corpus-import.md`.
+    With `link`, a row keeps its clip's place, and not its bytes. A path may be `s3://bucket/prefix`.
     """
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
-    settings, replace = Options(**options), replace or restore
-    held = Held(store, into)
-    corpus = _corpus(held, path if isinstance(path, str | os.PathLike) else list(path), settings, replace)
-    report = corpus.settle()
+    paths = [os.fspath(each) for each in ([path] if isinstance(path, str | os.PathLike) else path)]
+    with Mirror(lambda: links.places(store.session)) as mirror:
+        linker = Linker(mirror) if link else None
+        root = os.fspath(options.get("audio_root") or "")
+        urls = {each: mirror.path(each) for each in (*paths, root) if each.startswith(SCHEME)}
+        options |= {"audio_root": urls[root]} if root in urls else {}
+        settings = Options(**options, path_of_url=mirror.path_if_placed)
+        unread = mirroring.fill(mirror, urls, settings) if urls else []
+        held = Held(store, into)
+        try:
+            corpus = _corpus(held, [urls.get(each, each) for each in paths], settings, replace or restore)
+            tally = Tally(corpus.settle(), on_problem, on_progress, mirror.shown)
+            how = _How(settings, replace or restore, restore, message, jobs, in_order, linker, mirror.is_used)
+            _import(store, into, held, corpus, tally, how)
+        except (InvalidInput, NotFound) as error:
+            error.args = (mirror.shown(str(error)),)
+            raise
+        for problem in unread:
+            tally.pass_over(problem)
+        return tally.report
+
+
+def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, how: _How) -> None:
+    settings, replace, restore, message, jobs, in_order, linker, _ = how
+    report = tally.report
     corpus.known.match(corpus.repeats.ids, corpus)
     if replace:
         corpus.require_no_dump(held)
         require_same_spelling(corpus, report.columns, held)
     branch = store.create_branch(into, exist_ok=True)
-    tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
     has_audio = settings.audio and corpus.has_audio
     items: Iterable[Chunk | Problem] = corpus if restore else _without_withdrawn(corpus, held)
     if has_audio:
         items = without_guesses(items, held, corpus, tally.pass_over) if replace else items
-        items = with_payloads(items, jobs, corpus.bounds)
+        readers = max(jobs, min(4 * jobs, READS_AT_ONCE)) if how.reads_bucket else jobs  # they mostly wait
+        items = with_payloads(items, readers, corpus.bounds, with_origins=bool(linker))
+        items = linker.placed(items) if linker else items
     items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
     items = without_defaults(items, held)
     items = corrections(items, held, settings) if replace else items
@@ -95,6 +136,7 @@ def import_corpus(
     def write(batch: list[Chunk]) -> _Written:
         commits, refused = list[Commit](), set[str]()
         is_placed = any("payload_start" in chunk.places for chunk in batch)
+        batch = list(map(with_links, batch))
         for table in _by_columns(batch) if replace else [_concat(batch)]:
             table = with_keys(table, settings, is_placed, replace)
             made, left = _write_rows(branch, table, replace, restore, message)
@@ -114,6 +156,8 @@ def import_corpus(
         rows = [(chunk, *each) for chunk in batch for each in enumerate(chunk.ids())] if refused else []
         for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
             tally.leave_out(chunk.problem(row, _WITHDRAWN if sample in gone else _CAUSES[replace]))
+        if linker:
+            _count_clips(report, batch, refused)
         written = sum(map(len, batch)) - len(left)
         added = written - sum(commit.unchanged for commit in commits)
         if replace and added < sum(commit.added for commit in commits):
@@ -138,7 +182,6 @@ def import_corpus(
     _account(corpus, tally, wants_clips=settings.audio and not report.left_out)
     if report.commit:  # the last batch need not have landed last
         report.commit = store.snapshot(into).id
-    return report
 
 
 def attach_file(
@@ -208,7 +251,7 @@ def _account(corpus: Corpus, tally: Tally, wants_clips: bool) -> None:
     """Reports the files that were not read."""
     for problem in chain(corpus.unread_rows(), corpus.inventory.lost(is_error=wants_clips)):
         tally.pass_over(problem)
-    tally.report.notes = corpus.notes()
+    tally.report.notes = list(map(tally.shown, corpus.notes()))
 
 
 def _batches(items: Iterable[Chunk | Problem], tally: Tally) -> Iterator[list[Chunk]]:
@@ -256,6 +299,15 @@ def _count(tally: Tally, commits: list[Commit], rows: int, added: int) -> None:
         tally.report.removed += commit.removed
         tally.report.commit = commit.id
     tally.advance(rows)
+
+
+def _count_clips(report: Report, batch: list[Chunk], refused: set[str]) -> None:
+    for chunk in (chunk for chunk in batch if "payload" in chunk.table.column_names):
+        has_audio = chunk.table["payload"].is_valid().to_pylist()
+        for sample, is_clip, origin in zip(chunk.ids(), has_audio, chunk.origins, strict=True):
+            if is_clip and sample not in refused:
+                report.linked += origin is not None
+                report.stored += origin is None
 
 
 def _write_rows(

@@ -12,6 +12,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
+from hedgerow.format.links import LINK
 from hedgerow.format.payloads import KEY_BYTES, LARGE_BYTES, Hash
 
 _WHOLE, _KEYED = b"\0", b"\1"
@@ -34,7 +35,7 @@ class Divided(NamedTuple):
 
 
 def divide(table: pa.Table, token: str) -> Divided:
-    """The column "payload" must be valid, and binary or large binary."""
+    """The column "payload" must be valid, and binary or large binary. Any links get the keys of their payloads."""
     import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
 
     promises: dict[bytes, Promise] = {}
@@ -58,7 +59,15 @@ def divide(table: pa.Table, token: str) -> Divided:
         return pc.coalesce(payloads.spread(keyed, len(array)), whole)
 
     tagged = pa.chunked_array(map(tag, table["payload"].chunks), pa.binary())
+    if LINK in table.column_names:
+        pairs = zip(tagged.to_pylist(), table[LINK].to_pylist(), strict=True)
+        links = pa.array([link and _key_of(each) + link[KEY_BYTES:] for each, link in pairs], pa.binary())
+        table = table.set_column(table.column_names.index(LINK), LINK, links)
     return Divided(table.set_column(table.column_names.index("payload"), "payload", tagged), promises, chunks)
+
+
+def _key_of(tagged: bytes) -> bytes:
+    return tagged[1:] if tagged.startswith(_KEYED) else payloads.key_of(tagged[1:])
 
 
 def untag(tagged: pa.Array) -> tuple[pa.Array, dict[int, bytes]]:

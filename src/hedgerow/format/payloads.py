@@ -23,6 +23,7 @@ PLACE = struct.Struct("<Q24sIIQ")
 """A segment's number and object, and then an offset in that, a size and a checksum."""
 _NAME_BYTES = 16
 _HASH_BYTES = 32
+_NO_SEGMENT = bytes(8)
 
 T = TypeVar("T")
 
@@ -55,7 +56,12 @@ def size_of(key: bytes) -> int:
 
 
 def places(apart: bytes) -> Iterator[tuple[int, bytes, int, int, int]]:
-    return PLACE.iter_unpack(apart[KEY_BYTES:])
+    return PLACE.iter_unpack(b"" if is_link(apart) else apart[KEY_BYTES:])
+
+
+def is_link(apart: bytes) -> bool:
+    """No segment has the number 0. See `format.links`."""
+    return apart.startswith(_NO_SEGMENT, KEY_BYTES)
 
 
 def offsets(array: pa.Array) -> I64:

@@ -14,7 +14,7 @@ from blake3 import blake3
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
-from hedgerow.format import VERSION, check_version, payloads
+from hedgerow.format import VERSION, check_version, links, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
@@ -75,6 +75,12 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """For a part, its random bytes and its sender. With its chunks, they give the same object again."""
     is_derived: bool = False
     """Whether its header has a derivation."""
+    has_links: bool = False
+
+    @property
+    def has_apart(self) -> bool:
+        """Whether it has the column `APART`."""
+        return bool(self.parts) or self.has_links
 
     @property
     def may_remove(self) -> bool:
@@ -235,9 +241,11 @@ def encode(
     A part's `chunks` precede its pages, and its caller draws the `nonce`.
     """
     holders: tuple[int, ...] = ()
+    has_links = False
     if APART in columns:
         keys, holders = tuple(key for key in keys if key != APART), payloads.parts_named(columns[APART])
-        columns = {name: array for name, array in columns.items() if holders or name != APART}
+        has_links = bool(links.among(columns[APART]))
+        columns = {name: array for name, array in columns.items() if holders or has_links or name != APART}
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [_START.pack(_MAGIC, made_at, nonce or os.urandom(NONCE_BYTES)), *chunks]
     first = offset = sum(map(len, parts))
@@ -246,7 +254,7 @@ def encode(
         starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
         offsets, sums = [offset + end for end in ends], _sums(pages, ends)
         plain_bytes = max(array.nbytes, ends[-1])
-        if holders and name == "payload":
+        if APART in columns and name == "payload":
             plain_bytes += int(payloads.sizes(columns[APART]).sum())
         described[name] = Column(encode_type(array.type), starts, offsets, sums, plain_bytes)
         parts.append(pages)
@@ -282,6 +290,7 @@ def encode(
         nonce=nonce,
         token=op_id if nonce else "",
         is_derived=derivation is not None,
+        has_links=has_links,
     )
     return Encoded(segment, data, packed)
 

@@ -47,7 +47,10 @@ class Lacking(msgspec.Struct, frozen=True, array_like=True, tag="lacking"):
 
 
 class ImportKeyed(ImportRows, frozen=True, kw_only=True):
-    """An import in the form of `format.keyed_rows`. It is the same request as one with all the bytes."""
+    """An import in the form of `format.keyed_rows`. It is the same request as one with all the bytes.
+
+    So it is if its data has the column `LINK`. A row with a link there keeps that, and its payload is not stored.
+    """
 
     answer = Outcome | Lacking
     cost = Cost("write", DATA_BYTES)

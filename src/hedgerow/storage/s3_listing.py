@@ -1,9 +1,6 @@
 """Listing a folder of a bucket without obstore, which fails a whole page on one foreign key that is no valid path."""
 
-import hashlib
-import hmac
 import ssl
-import time
 from dataclasses import dataclass, field
 from urllib.parse import quote, unquote, urlencode
 from xml.etree import ElementTree
@@ -11,7 +8,7 @@ from xml.etree import ElementTree
 import aiohttp
 from yarl import URL
 
-_NO_BODY = hashlib.sha256().hexdigest()
+from hedgerow.storage.s3_signing import signed_get
 
 
 @dataclass(frozen=True)
@@ -67,27 +64,8 @@ class RawListing:
         return page
 
     def _sign(self, url: URL) -> dict[str, str]:
-        """The headers of a GET, with a signature of version 4."""
-        now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-        headers = {"host": url.raw_authority, "x-amz-content-sha256": _NO_BODY, "x-amz-date": now}
-        signed, scope = ";".join(headers), (now[:8], self.region, "s3", "aws4_request")
-        lines = [
-            "GET",
-            url.raw_path,
-            url.raw_query_string,
-            *map(":".join, headers.items()),
-            "",
-            signed,
-            _NO_BODY,
-        ]
-        digest = hashlib.sha256("\n".join(lines).encode()).hexdigest()
-        key = f"AWS4{self.secret}".encode()
-        for step in (*scope, "\n".join(["AWS4-HMAC-SHA256", now, "/".join(scope), digest])):
-            key = hmac.digest(key, step.encode(), "sha256")
-        fields = (
-            f"Credential={'/'.join([self.key_id, *scope])}, SignedHeaders={signed}, Signature={key.hex()}"
-        )
-        return headers | {"authorization": f"AWS4-HMAC-SHA256 {fields}"}
+        where = url.raw_authority, url.raw_path, url.raw_query_string
+        return signed_get(*where, self.region, self.key_id, self.secret)
 
 
 def _last_part(encoded: str | None, ending: str = "") -> str:

@@ -15,7 +15,9 @@ from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
 from hedgerow.client.uploads import as_part
 from hedgerow.enrich import protocol
-from hedgerow.service import changes, handlers, messages, questions, registry, tokens, uploads  # noqa: F401
+from hedgerow.format.links import Link
+from hedgerow.format.payloads import key_of
+from hedgerow.service import changes, handlers, links, messages, questions, registry, tokens, uploads  # noqa: F401
 from hedgerow.service.messages import Operation
 
 KINDS = {
@@ -39,6 +41,7 @@ P_WRITERS = P_REPLACERS | {"writer", "member"}
 """Those who may replace, and who may write, the values of the producer p."""
 REPLACERS = ADMINS | {"replacer", "outsider"}
 WRITERS = P_WRITERS | REPLACERS
+STORE_WRITERS = WRITERS - {"member", "our_admin"}
 READERS = set(KINDS) - {"expired"}
 
 IDS = pa.table({"id": ["a"]})
@@ -131,6 +134,12 @@ def fill_detached(t):
 
 # A case is the request, its data, who may make it on a plain branch, and who may on a protected one.
 CHANGES = {
+    "an absorb": (
+        lambda t: links.Absorb(),
+        pa.table({"link": [Link(key_of(b"x"), "lab", "x", 0).encode()], "payload": [b"x"]}),
+        STORE_WRITERS,
+        STORE_WRITERS,
+    ),
     "a branch": (lambda t: op(messages.CreateRef, "branch", t.name + "/x", t.name), None, WRITERS, WRITERS),
     "a pin": (lambda t: op(messages.CreateRef, "pin", t.name + "/x", t.name), None, WRITERS, WRITERS),
     "a branch without ids": (
@@ -235,6 +244,7 @@ CHANGES = {
 }
 # These change no ref, so one try with each token does.
 OF_THE_STORE = [
+    links.NamePlace("lab", "no place", 0),
     messages.Collect(-1),
     messages.AcceptRefs(),
     tokens.CreateToken("", 0, b"", "read"),
@@ -252,6 +262,9 @@ OF_THE_STORE = [
 ]
 JOB = protocol.Job("nothing", "", "p", ("k",), b"")
 READS = [
+    links.ListPlaces(),
+    links.FindLinked("", 0),
+    links.ListUnread(""),
     messages.GetResult("x"),
     messages.GetRef("x"),
     messages.ListRefs("~", False),

@@ -3,12 +3,14 @@
 import asyncio
 import fcntl
 import os
+import warnings
 from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Copied, Failure
 from hedgerow.api.request import Request
@@ -16,9 +18,10 @@ from hedgerow.backup import passes, promoting, restoring, saving
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
+from hedgerow.client.admin import links
 from hedgerow.client.session import Session
 from hedgerow.engine import identity
-from hedgerow.errors import HedgerowError, InvalidInput, NotFound, WrongStore
+from hedgerow.errors import HedgerowError, InvalidInput, NotFound, Unavailable, WrongStore
 from hedgerow.folder.embedded import run
 from hedgerow.folder.opening import BACKUP_LOCK
 from hedgerow.folder.privacy import keep_private
@@ -38,6 +41,24 @@ _NOTICE_SECONDS = 2.5
 
 def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
+    linked = 0
+    with suppress(Unavailable):  # Of a store that has lost rows, all else is still backed up.
+        linked = links.count(session)
+    copied = _back_up(session, folder, verify, progress)
+    return _with_links(copied, linked or links.count(session))  # Its instant lies between the two.
+
+
+def restore(folder: Path, target: Session, progress: Progress) -> Copied:
+    return _with_links(_restore(folder, target, progress), links.count(target))
+
+
+def _with_links(copied: Copied, linked: int) -> Copied:
+    if linked:
+        warnings.warn(f"the backup lacks {links.left_out(linked)}", links.LinksLeftOut, stacklevel=4)
+    return replace(copied, linked=linked)
+
+
+def _back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     with _entering(folder):
         found_there = {path.name for path in folder.glob("[!.]*")} - _LEFT_BY_A_START
     if found_there and "refs.sqlite" not in found_there:
@@ -60,7 +81,7 @@ def back_up(session: Session, folder: Path, verify: bool, progress: Progress) ->
         return copied
 
 
-def restore(folder: Path, target: Session, progress: Progress) -> Copied:
+def _restore(folder: Path, target: Session, progress: Progress) -> Copied:
     with _entering(folder):
         if not (folder / "refs.sqlite").exists():
             raise NotFound(f"there is no backup in {folder}")

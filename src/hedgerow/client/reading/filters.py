@@ -13,6 +13,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.filters import bits
 from hedgerow.format.claims import I64, Mask
 from hedgerow.service import messages
+from hedgerow.service.links import ListPlaces
 from hedgerow.service.questions import MAX_LOCATED, Locate, Passes
 
 if TYPE_CHECKING:
@@ -64,14 +65,18 @@ class Spans:
     """A bit for each row, by spans of rows. The store evaluates and shares them, and this fetches those that it needs.
 
     An expression that no store would take, such as one with the user's own function, is evaluated here.
+    So is one on payloads that may be linked.
     """
 
     def __init__(self, source: Source, filter: "Filter", span_rows: int) -> None:
         self._source, self._filter, self._span = source, filter, span_rows
         self._spans = range(-(-source.rows // span_rows))
         self._question = None
-        with suppress(InvalidInput):
-            self._question = Passes(source.commit, filter.encode())
+        if "payload" not in filter.columns or not (
+            source.session.call(ListPlaces()) and any(source.linked())
+        ):
+            with suppress(InvalidInput):
+                self._question = Passes(source.commit, filter.encode())
         self._held: dict[int, bytes] = {}
         self._totals: I64 | None = None
 

@@ -13,7 +13,9 @@ from hedgerow.client.reading import shuffle
 from hedgerow.client.reading.filters import Group, Passed, Stretch, positions_in
 from hedgerow.client.reading.streams import BATCH_BYTES, BATCH_ROWS, Source, prefetch
 from hedgerow.filters.bits import are_narrow
+from hedgerow.format import links
 from hedgerow.format.claims import I64
+from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.service.questions import Sift
 
@@ -99,10 +101,14 @@ def sample_bytes(source: Source, schema: pa.Schema) -> dict[str, int]:
     varying = [at for at, type in enumerate(types) if values.varies(type)]
     positions = pa.table({"position": source.rows * np.arange(count) // count})
     read = 0
-    for table in source.answers(messages.Take(source.commit, [names[at] for at in varying]), positions):
-        for at, column in zip(varying, table.columns, strict=True):
-            if column.null_count < len(column):
+    for table in source.answers(
+        messages.Take(source.commit, [names[at] for at in varying]), positions, as_links=True
+    ):
+        for at in varying:
+            if (column := table[names[at]]).null_count < len(column):
                 sizes[read : read + len(table), at] = values.row_bytes(column)
+        if LINK in table.column_names:  # So a shuffle of other columns needs no source.
+            sizes[read : read + len(table), names.index("payload")] += links.unread_bytes(table)
         if sizes[: (read := read + len(table))].sum() >= _SAMPLE_BYTES:
             break
     sample = sizes[: sizes.sum(axis=1).cumsum().searchsorted(_SAMPLE_BYTES) + 1]

@@ -23,6 +23,7 @@ from hedgerow.client.session import Session
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
+from hedgerow.service.links import FindLinked
 from hedgerow.service.messages import Piece
 from hedgerow.util.giving_up import Interest
 from hedgerow.util.threads import Pool
@@ -99,11 +100,11 @@ class Source:
                 return pa.concat_tables(answered)
         return pa.concat_tables(self.answers(request, wanted))
 
-    def answers(self, request: Request[Any], wanted: pa.Table) -> Iterator[pa.Table]:
+    def answers(self, request: Request[Any], wanted: pa.Table, as_links: bool = False) -> Iterator[pa.Table]:
         """Ask until every row of `wanted` is answered."""
-        step = BATCH_ROWS
+        step, exchange = BATCH_ROWS, self.session.exchange_links if as_links else self.session.exchange
         while True:
-            table = _restored(*self.session.exchange(request, wanted.slice(0, step)))
+            table = _restored(*exchange(request, wanted.slice(0, step)))
             yield table
             wanted, step = wanted.slice(len(table)), min(2 * len(table), BATCH_ROWS)
             if not len(wanted):
@@ -118,6 +119,13 @@ class Source:
             yield from (batch for batch in table.to_batches() if len(batch))
             if not (count := count - len(table)):
                 return
+
+    def linked(self) -> Iterator[pa.Table]:
+        """The "start" and "stop" addresses of the rows that may have links."""
+        start = 0
+        while start < self.rows:
+            start, ranges = self.session.exchange(FindLinked(self.commit, start))
+            yield ranges
 
     def _stream(self, fetch: Callable[[T], U], items: Iterable[T], most: int = 0) -> Iterator[U]:
         """`prefetch`, for large answers."""

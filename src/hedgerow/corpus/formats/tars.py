@@ -9,11 +9,14 @@ import tarfile
 import tempfile
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import IO, NamedTuple, Self
 
+from hedgerow.corpus import mirror
 from hedgerow.corpus.model import BadRow, Problem, Reading, Recording, Span
+from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.packing import refuse_packed
 from hedgerow.corpus.payloads import MAX_PAYLOAD_BYTES
 from hedgerow.errors import InvalidInput
@@ -74,6 +77,32 @@ def first_names(path: str | Path) -> list[str]:
         return []
 
 
+def read_all_but_audio(file: IO[bytes]) -> bool:
+    """Reads all that `Tar` needs to list the members, and those that are no audio. False if it is no plain tar."""
+    try:
+        tar = tarfile.TarFile(fileobj=file, errors="backslashreplace", encoding="utf-8", tarinfo=_Header)
+    except _DAMAGE:
+        return False
+    with suppress(*_DAMAGE):
+        for member in _members(tar):
+            if not is_audio_file(member.name) and 0 <= member.size <= MAX_PAYLOAD_BYTES:
+                file.seek(member.offset)
+                file.read(member.size)
+        file.seek(tar.offset)
+        file.read(_END_BYTES + tarfile.RECORDSIZE)
+    return True
+
+
+def _members(tar: tarfile.TarFile) -> Iterator[Member]:
+    while info := tar.next():
+        if not 0 <= info.size < 2**63:  # a negative size leads back for ever
+            raise tarfile.ReadError("a header is damaged")
+        tar.members.clear()  # type: ignore[attr-defined]  # it would keep every header
+        if not info.isdir():
+            plain = info.isreg() and not info.issparse()
+            yield Member(info.name.removeprefix("./"), info.offset_data, info.size if plain else -1)
+
+
 class Tar:
     """A gzipped tar is unpacked into a temporary file, so that its members can be read in any order."""
 
@@ -110,12 +139,8 @@ class Tar:
             raise InvalidInput(f"{self.path}: not a tar file: {error}") from None
         self.comment = tar.pax_headers.get("comment")
         try:
-            while (info := tar.next()) and 0 <= info.size < 2**63:  # a negative size leads back for ever
-                tar.members.clear()  # type: ignore[attr-defined]  # it would keep every header
-                if not info.isdir():
-                    plain = info.isreg() and not info.issparse()
-                    yield Member(info.name.removeprefix("./"), info.offset_data, info.size if plain else -1)
-            rest = b"" if info else os.pread(self._file.fileno(), _END_BYTES + tarfile.RECORDSIZE, tar.offset)
+            yield from _members(tar)
+            rest = os.pread(self._file.fileno(), _END_BYTES + tarfile.RECORDSIZE, tar.offset)
         except _DAMAGE:
             rest = b""
         if cause := _bad_ending(rest, tar.offset):
@@ -124,7 +149,10 @@ class Tar:
     def read(self, member: Member) -> bytes:
         if not 0 <= member.size <= MAX_PAYLOAD_BYTES:
             raise BadRow(f"{member.name} is {'not a regular file' if member.size < 0 else 'over 1 GiB'}")
-        data = os.pread(self._file.fileno(), member.size, member.offset)
+        if is_audio_file(member.name) and (url := mirror.remote(str(self.path))):
+            data = mirror.read(url, member.offset, member.size)
+        else:
+            data = os.pread(self._file.fileno(), member.size, member.offset)
         if len(data) < member.size:
             raise BadRow(f"{member.name} is cut short")
         return data

@@ -23,6 +23,7 @@ from hedgerow.storage.refs import prefix_end
 from hedgerow.util.tasks import map_limited
 
 PAGE = 2000
+_HIDDEN = records.REF + limits.ABSORBED
 
 
 async def create(
@@ -36,7 +37,8 @@ async def create(
     existing, revision = attempt.ref(name)
     if existing and exist_ok and existing.kind == kind:
         return await attempt.settle(RefOutcome(kind, name, existing.head))
-    limits.check_new_ref_name(name)
+    if name != limits.ABSORBED:
+        limits.check_new_ref_name(name)
     if existing:
         raise AlreadyExists(f"there is already a {existing.kind} {name!r}")
     intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", await attempt.engine.now()
@@ -130,9 +132,11 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
             name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched, ref.protected
         )
 
-    entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
+    entries = await directory.Listing(engine).scan(
+        f"{records.REF}{after}\0", prefix_end(records.REF), PAGE + 1
+    )
     return await map_limited(
         describe,
-        [(k.removeprefix(records.REF), decode(e.value, type=Ref)) for k, e in entries],
+        [(k.removeprefix(records.REF), decode(e.value, type=Ref)) for k, e in entries if k != _HIDDEN][:PAGE],
         pooling.AT_ONCE,
     )

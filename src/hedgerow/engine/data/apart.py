@@ -31,6 +31,8 @@ async def load(objects: Objects, inline: pa.Array, apart: pa.Array) -> pa.Array:
     wanted: list[_Wanted] = []
     ends = [size_bytes := 0]
     for each in (apart.drop_null() if apart.null_count else apart).to_pylist():
+        if payloads.is_link(each):  # Readers come by `engine.links.absorbed`.
+            raise InvalidInput("this needs the bytes of linked audio, which only a client can read")
         for _, name, offset, size, checksum in payloads.places(each):
             wanted.append((offset, offset + size, checksum, size_bytes, name))
             size_bytes += size

@@ -159,7 +159,7 @@ class Segments:
 
         Payloads that lie apart are read too, unless the column `APART` is asked for.
         """
-        found = await self._gather(runs, count, types)
+        found = await self.gather_stored(runs, count, types)
         if APART in found and APART not in types:
             found["payload"] = await self.payloads(found)
             del found[APART]
@@ -169,7 +169,8 @@ class Segments:
         """The whole column "payload" of rows that were read with `APART`."""
         return await apart.load(self._objects, stored["payload"], stored[APART])
 
-    async def _gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+    async def gather_stored(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+        """`gather`, but it reads no payload that lies apart. If some may, it adds the column `APART`."""
         if not types or not len(runs.firsts):
             return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
         packed = runs.packed()
@@ -178,7 +179,7 @@ class Segments:
             key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
         if (pages := self._condensed.get(key)) is None:
             visits = await self._visits(packed)
-            if "payload" in types and any(visit.segment.parts for visit in visits):
+            if "payload" in types and any(visit.segment.has_apart for visit in visits):
                 key, types = None, {**types, APART: pa.binary()}
             slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
             if len(slabs) == 1 and not are_small:
@@ -304,8 +305,10 @@ class Segments:
 
     async def _are_uneven(self, numbers: list[int]) -> dict[int, int]:
         segments = await self.entries(numbers)
-        found = {number: int(bool(segment.parts)) for number, segment in segments.items()}
-        large = {n: each for n, each in segments.items() if not each.parts and each.data_bytes > PAGE_BYTES}
+        found = {number: int(segment.has_apart) for number, segment in segments.items()}
+        large = {
+            n: each for n, each in segments.items() if not each.has_apart and each.data_bytes > PAGE_BYTES
+        }
         return found | dict(
             zip(large, map(row_sizes.is_uneven, await self.headers(large.values())), strict=True)
         )
@@ -348,7 +351,7 @@ def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
 
 
 def _own_bytes(segment: Segment) -> int:
-    return segment.claims_offset if segment.parts else segment.data_bytes
+    return segment.claims_offset if segment.has_apart else segment.data_bytes
 
 
 def _used_bytes(visit: Visit) -> int:

@@ -19,10 +19,12 @@ from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import ROW, Draft
 from hedgerow.engine.drafting.forgotten import Past
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.links import meetings
 from hedgerow.engine.payloads import mending
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import MERGES, UNDOS, Policy, Refusal
 from hedgerow.engine.rules.rulings import Rulings, Step
+from hedgerow.format import links
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import (
     I64,
@@ -134,6 +136,9 @@ async def join(
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, *UNDOS):
         return
+    if not draft.conflicts.total and draft.attempt.intent.op_id:  # A dry run has no op id.
+        offered = offer.stored.rows if offer.table is None else offer.table
+        await meetings.keep_bytes(draft.attempt, ours.rows, offered, at, taken)
     mends = ruled[:0]
     if decision and lost.any() and not draft.conflicts.total:
         mends, decision = _with_mends(draft, decision, ours.rows[ruled], lost[ruled])
@@ -193,7 +198,11 @@ async def _starts(draft: Draft, stored: dict[str, pa.Array], at: I64) -> pa.Arra
     if large.APART not in stored:
         return inline
     cut = large.KEY_BYTES + large.PLACE.size
-    firsts = pa.array([each and each[:cut] for each in stored[large.APART].take(at).to_pylist()], pa.binary())
+    linked = links.among(apart := stored[large.APART].take(at))
+    firsts = pa.array([each and each[:cut] for each in large.without(apart, linked).to_pylist()], pa.binary())
+    if linked:  # The store cannot read these, so a refusal says where they are.
+        shown = dict(enumerate(inline.to_pylist())) | {i: links.describe(it) for i, it in linked.items()}
+        inline = pa.array(shown.values(), pa.binary())
     return await draft.engine.segments.payloads({"payload": inline, large.APART: firsts})
 
 

@@ -5,10 +5,12 @@ from contextlib import suppress
 
 import pyarrow as pa
 
+from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.links.places import require as require_places
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.payloads import healing, parts
@@ -16,6 +18,7 @@ from hedgerow.engine.payloads.parts import PARTS_AT_ONCE, Held
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import keyed_rows, payloads, records
 from hedgerow.format.keyed_rows import Promise
+from hedgerow.format.links import Link
 from hedgerow.format.payloads import APART, KEY_BYTES
 from hedgerow.format.records import encode
 from hedgerow.storage.objects import Bytes
@@ -66,7 +69,10 @@ async def take_part(engine: Engine, token: str, given: Sequence[Bytes]) -> None:
 
 
 class Rows:
-    """Checked rows in the form of `keyed_rows`. `at_hand` has the chunks, if they came in the same request."""
+    """Checked rows in the form of `keyed_rows`. `at_hand` has the chunks, if they came in the same request.
+
+    `linked` has links by id. Their payloads are neither looked for nor stored, and so need no proof.
+    """
 
     def __init__(
         self,
@@ -74,11 +80,21 @@ class Rows:
         promises: Mapping[bytes, Promise],
         at_hand: Mapping[bytes, Bytes],
         sent_after: int | None,
+        linked: Mapping[str, bytes] = {},
     ) -> None:
         table = intake.table
         if "payload" not in table.column_names or not len(table):
             raise InvalidInput("no payload is named by its hash")
         inline, self._keys = keyed_rows.untag(table["payload"].chunk(0))
+        self.are_keyed = bool(self._keys)
+        ids = table["id"].to_pylist() if linked else []
+        self._links = {at: linked[id] for at, id in enumerate(ids) if id in linked}
+        self._places = {Link.decode(link).place for link in self._links.values()}
+        for at, link in self._links.items():
+            if not link.startswith(self._keys.pop(at, b"") or payloads.key_of(inline[at].as_py() or b"")):
+                raise InvalidInput(f"the link of {ids[at]!r} is not to its payload")
+        if linked:
+            inline = values.canonical(payloads.without(inline, self._links))
         self._table = table.set_column(table.column_names.index("payload"), "payload", inline)
         self._claims = intake.claims
         self._sent_after = sent_after
@@ -94,6 +110,12 @@ class Rows:
 
         Their audio is then safe, both where they name it and where the target's rows with the same audio do.
         """
+        await require_places(attempt.engine.refs, self._places)
+        stored = await self._stored(attempt, target) if self._keys else {}
+        column = payloads.spread(stored | self._links, len(self._table))
+        return self._table.add_column(self._table.column_names.index("payload") + 1, APART, column)
+
+    async def _stored(self, attempt: Attempt, target: Version) -> dict[int, bytes]:
         engine, token = attempt.engine, attempt.intent.permit.token
         wanted = dict.fromkeys(chunk for chunks in self._chunks.values() for chunk in chunks)
         held, unsound, log_end = await parts.find(engine, wanted, self._sent_after)
@@ -117,8 +139,7 @@ class Rows:
             engine, target, offer, is_new=bool(lacking) or self._sent_after is not None
         )
         places = {key: key + b"".join(held[each].place for each in cut) for key, cut in self._chunks.items()}
-        column = payloads.spread({at: places[key] for at, key in self._keys.items()}, len(self._table))
-        return self._table.add_column(self._table.column_names.index("payload") + 1, APART, column)
+        return {at: places[key] for at, key in self._keys.items()}
 
     def _chunks_of(self, key: bytes) -> list[bytes]:
         if (promise := self._promises.get(key)) is None:

@@ -10,6 +10,7 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.links import absorbed
 from hedgerow.engine.reading import selection
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
@@ -74,6 +75,6 @@ async def read_rows(engine: Engine, version: Version, addresses: I64, columns: l
     schema, rows = selection.select(version, columns), RowSet.of(addresses)
     keys = await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, addresses, np.ones_like(addresses))
-    found = await engine.segments.take(addresses, selection.row_types(schema))
+    found = await absorbed.take(engine, addresses, selection.row_types(schema))
     found |= await selection.read_keys(engine, keys, rows, bundled=False)
     return selection.as_table(found, schema)

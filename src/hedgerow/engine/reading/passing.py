@@ -22,6 +22,7 @@ from hedgerow.filters import bits
 from hedgerow.filters.filter import Filter
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
+from hedgerow.format.links import LINK
 from hedgerow.format.states import MASKED, ROWS
 from hedgerow.util.tasks import offload
 
@@ -76,6 +77,11 @@ class Passing:
                 table = await reads.read(engine, version, wanted, columns)
             except InvalidInput:  # Larger than they seemed.
                 table = await reads.at_positions(engine, version, np.arange(start, stop), columns)
+            if LINK in table.column_names:
+                raise InvalidInput(
+                    "the store cannot test 'payload' where it is linked: filter on another column, "
+                    "such as 'import/duration', or first run `hedgerow link absorb`"
+                )
             if await asyncio.to_thread(self._filter.has_long_steps, table) and turn.move_aside():
                 return
             masks, left = self._filter.masks(table), len(table)

@@ -13,6 +13,7 @@ from hedgerow.engine.cells import index_check, lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.scan_order import addresses_at, leaves
@@ -107,7 +108,7 @@ async def read(engine: Engine, version: Version, wanted: Sequence[Piece], column
     keys = [] if rows is None else await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, starts, counts)
     ends = counts.cumsum()
-    found = await engine.segments.gather(Runs(ends - counts, starts, counts), int(ends[-1]), row_types)
+    found = await absorbed.gather(engine, Runs(ends - counts, starts, counts), int(ends[-1]), row_types)
     if rows is not None:
         found |= await selection.read_keys(engine, keys, rows, bundled=True)
     return selection.as_table(found, schema)
@@ -272,7 +273,7 @@ async def _answer(
         if closely:
             return await first(fit)
     try:
-        found = await engine.segments.take(addresses if back is None else addresses[back], row_types)
+        found = await absorbed.take(engine, addresses if back is None else addresses[back], row_types)
         if rows is not None:
             found |= await selection.read_keys(engine, keys, rows, bundled, back)
     except InvalidInput:  # Too large for one array: the sizes of values that share a page are only estimates.

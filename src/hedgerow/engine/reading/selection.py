@@ -14,6 +14,7 @@ from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
+from hedgerow.format.links import LINK, UNREAD
 from hedgerow.util.tasks import map_eagerly
 
 _MAX_READ_BYTES = 9 << 28
@@ -154,4 +155,6 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], starts
 
 
 def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
+    if LINK in columns:
+        schema = schema.append(pa.field(LINK, UNREAD))
     return pa.Table.from_arrays([columns[name] for name in schema.names], schema=schema)

@@ -20,6 +20,7 @@ from hedgerow.engine.operations.operation import resolve
 from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
 from hedgerow.errors import InvalidInput
+from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
@@ -93,7 +94,7 @@ async def list_pieces(engine: Engine, request: messages.ListPieces) -> list[read
 async def read(engine: Engine, request: messages.Read) -> _Rows:
     pieces = [reads.Piece(*piece) for piece in request.pieces]
     table = await reads.read(engine, await version_at(engine, request.commit), pieces, request.columns)
-    return values.thin(table) if request.thin else (None, table)
+    return _answer(table, request.thin)
 
 
 @handler
@@ -110,7 +111,7 @@ async def take(engine: Engine, request: messages.Take, data: pa.Table) -> _Rows:
         raise InvalidInput(f"positions must be int64 without nulls, not {positions.type}")
     version = await version_at(engine, request.commit)
     table = await reads.at_positions(engine, version, positions.to_numpy(), request.columns)
-    return values.thin(table) if request.thin else (None, table)
+    return _answer(table, request.thin)
 
 
 @handler
@@ -140,6 +141,10 @@ async def missing_among(engine: Engine, request: messages.MissingAmong, data: pa
     return await reads.missing_among(
         engine, version, request.producer, request.key, await column_of(data, "id")
     )
+
+
+def _answer(table: pa.Table, thin: bool) -> _Rows:
+    return values.thin(table) if thin and LINK not in table.column_names else (None, table)
 
 
 @asynccontextmanager

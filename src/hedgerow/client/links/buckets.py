@@ -1,0 +1,138 @@
+"""Reading an S3 bucket with the caller's own credentials. It sends nothing but GET.
+
+obstore would hang in a forked process, such as a loader's worker. See `journal/links.md`.
+"""
+
+import configparser
+import http.client
+import os
+import re
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterator
+from functools import cache
+from urllib.parse import quote, unquote_plus, urlencode, urlsplit
+from xml.etree import ElementTree
+
+from hedgerow.storage.s3_signing import signed_get
+
+SCHEME = "s3://"
+_PAUSES_SECONDS = 0, 0.1, 0.5, 2, 5
+_SILENT_SECONDS = 30
+_PASSING = 408, 429, 500, 502, 503, 504
+_KEYS = "aws_access_key_id", "aws_secret_access_key", "aws_session_token"
+
+
+class Bucket:
+    """Its methods raise `OSError`. It takes the settings as they are now, so a new one has renewed credentials."""
+
+    def __init__(self, name: str) -> None:
+        get = os.environ.get
+        self._region = get("AWS_REGION") or get("AWS_DEFAULT_REGION") or "us-east-1"
+        given = get("AWS_ENDPOINT_URL_S3") or get("AWS_ENDPOINT_URL") or get("AWS_ENDPOINT")
+        self._url = urlsplit(given or f"https://s3.{self._region}.amazonaws.com")
+        if self._url.scheme not in ("http", "https"):
+            raise OSError("AWS_ENDPOINT_URL must start with https:// or http://")
+        self._path, self._credentials = f"{self._url.path.rstrip('/')}/{quote(name)}", _credentials()
+
+    def read(self, key: str, offset: int, size: int) -> bytes:
+        """Less, if the object ends."""
+        if not size:
+            return b""
+        status, body = self._get(
+            f"{self._path}/{quote(key)}", "", {"range": f"bytes={offset}-{offset + size - 1}"}
+        )
+        return body[offset : offset + size] if status == 200 else body  # HTTP lets a server send all of it.
+
+    def sizes(self, prefix: str) -> Iterator[tuple[str, int]]:
+        """Each key that starts so, with the size of its object."""
+        query = {"list-type": "2", "prefix": prefix, "encoding-type": "url"}
+        while True:
+            _, body = self._get(self._path, urlencode(sorted(query.items()), quote_via=quote), {})
+            try:
+                page = ElementTree.fromstring(body)
+            except ElementTree.ParseError:
+                raise OSError("the server's answer is no listing") from None
+            for each in page.iterfind("{*}Contents"):
+                yield unquote_plus(each.findtext("{*}Key", "")), int(each.findtext("{*}Size", "0"))
+            if not (token := page.findtext("{*}NextContinuationToken")):
+                return
+            query["continuation-token"] = token
+
+    def _get(self, path: str, query: str, headers: dict[str, str]) -> tuple[int, bytes]:
+        pauses = iter(_PAUSES_SECONDS)
+        while True:
+            try:
+                status, body = self._try(path, query, headers)
+            except (OSError, http.client.HTTPException) as error:
+                failure = f"{self._url.netloc} does not answer ({error})"
+            else:
+                if status in (200, 206):
+                    return status, body
+                if status == 416:  # It ends before the range.
+                    return status, b""
+                code = re.search(rb"<Code>(\w+)</Code>", body)
+                failure = f"{self._url.netloc} answers {status} {code[1].decode() if code else ''}".strip()
+                if status in (301, 400, 401, 403):
+                    failure += ": check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION"
+                if status not in _PASSING:
+                    raise OSError(failure)
+            if (pause := next(pauses, None)) is None:
+                raise OSError(failure)
+            time.sleep(pause)
+
+    def _try(self, path: str, query: str, headers: dict[str, str]) -> tuple[int, bytes]:
+        idle = _idle(os.getpid(), *self._url[:2])
+        try:
+            connection = idle.pop()
+        except IndexError:
+            connection = _connect(*self._url[:2])
+        if self._credentials:
+            headers = headers | signed_get(self._url.netloc, path, query, self._region, *self._credentials)
+        try:
+            connection.request("GET", f"{path}?{query}" if query else path, headers=headers)
+            answer = connection.getresponse()
+            body = answer.read()
+        except BaseException:
+            connection.close()
+            idle.clear()  # They have waited longer.
+            raise
+        idle.append(connection)
+        return answer.status, body
+
+
+def _connect(scheme: str, host: str) -> http.client.HTTPConnection:
+    if scheme == "http":
+        return http.client.HTTPConnection(host, timeout=_SILENT_SECONDS)
+    trust = _trust(os.environ.get("AWS_CA_BUNDLE"))
+    return http.client.HTTPSConnection(host, timeout=_SILENT_SECONDS, context=trust)
+
+
+@cache
+def _trust(ca_file: str | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
+
+
+@cache
+def _idle(pid: int, scheme: str, host: str) -> deque[http.client.HTTPConnection]:
+    """A fork needs its own connections."""
+    return deque()
+
+
+def _credentials() -> list[str]:
+    """From the environment, or else from AWS's file. No address is ever asked for them."""
+    if os.environ.get("AWS_SKIP_SIGNATURE") == "true":
+        return []
+    found = [os.environ.get(name.upper(), "").strip() for name in _KEYS]
+    if not found[0]:
+        file = configparser.RawConfigParser()
+        path = os.path.expanduser(os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"))
+        try:
+            file.read(path)
+        except (configparser.Error, ValueError):  # The parser's message could quote the secret.
+            raise OSError(f"{path} is not a file of credentials") from None
+        found = [file.get(os.environ.get("AWS_PROFILE", "default"), name, fallback="") for name in _KEYS]
+    if not (found[0] and found[1]):
+        raise OSError("there are no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+    return found

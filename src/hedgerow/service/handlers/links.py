@@ -1,0 +1,64 @@
+"""Naming places, listing links, and absorbing them."""
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.api import limits
+from hedgerow.api.access import Permit
+from hedgerow.engine.core import Engine
+from hedgerow.engine.links import absorbed, places
+from hedgerow.engine.reading import reads
+from hedgerow.engine.writing import absorbing
+from hedgerow.errors import InvalidInput
+from hedgerow.format.claims import POSITION_BITS
+from hedgerow.format.links import LINK, Link
+from hedgerow.format.segment import MAX_ROWS
+from hedgerow.service import links
+from hedgerow.service.handlers.reading import column_of, version_at
+from hedgerow.service.registry import handler
+
+
+@handler
+async def list_places(engine: Engine, request: links.ListPlaces) -> dict[str, links.Place]:
+    return {name: links.Place(*each) for name, each in (await places.listed(engine.refs)).items()}
+
+
+@handler
+async def name_place(engine: Engine, request: links.NamePlace) -> None:
+    await places.name(engine.refs, request.name, request.root, request.revision)
+
+
+@handler
+async def find_linked(engine: Engine, request: links.FindLinked) -> tuple[int, pa.Table]:
+    version = await version_at(engine, request.commit)
+    pieces = await reads.pieces(engine, version, request.start, request.start + limits.MAX_READ_ROWS)
+    entries = await engine.segments.entries([piece.segment for piece in pieces])
+    linked = [piece for piece in pieces if entries[piece.segment].has_links]
+    starts, stops = await reads.ranges_of(version, linked) if linked else np.zeros((2, 0), np.int64)
+    rest = request.start + sum(piece.stop - piece.start for piece in pieces)
+    return rest, pa.table({"start": starts, "stop": stops})
+
+
+@handler
+async def list_unread(engine: Engine, request: links.ListUnread, data: pa.Table) -> pa.Table:
+    addresses = (await _whole(data, "address", pa.int64())).to_numpy()
+    version, numbers = await version_at(engine, request.commit), addresses >> POSITION_BITS
+    if not (
+        0 < numbers.min() <= numbers.max() <= version.manifest.last and (await version.holds(addresses)).all()
+    ):
+        raise InvalidInput("the addresses are not those of the commit's rows")
+    return pa.table({LINK: await absorbed.unread_among(engine, addresses)})
+
+
+@handler
+async def absorb(engine: Engine, permit: Permit, request: links.Absorb, data: pa.Table) -> None:
+    wanted = [Link.decode(each).encode() for each in (await _whole(data, "link", pa.binary())).to_pylist()]
+    await absorbing.absorb(engine, permit.token, wanted, await _whole(data, "payload", pa.binary()))
+
+
+async def _whole(data: pa.Table, name: str, type: pa.DataType) -> pa.Array:
+    column = await column_of(data, name)
+    if column.type != type or column.null_count or not 0 < len(column) <= MAX_ROWS:
+        raise InvalidInput(f"the column {name!r} must have 1 to {MAX_ROWS:,} values of {type}, and no null")
+    return values.canonical(column)
