@@ -170,4 +170,4 @@ def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None
 @click.argument("name")
 def node(cluster_file: Path, name: str) -> None:
     """Run the node NAME of a cluster, until it is told to stop."""
-    run_node(cluster_file, name)
+    run_node(cluster_file, name, unlist=lambda ids: local.unlist(cluster_file.parent, ids))

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -64,11 +64,13 @@ def up(
             f"{folder} holds a cluster of {len(members)} nodes with {members[0].cores} cores each; "
             f"use `hedgerow cluster add` or `retire`, or change the cores in its {setup.CLUSTER_FILE}"
         )
-    if zones not in (None, count := len(set(map.zones().values()) if map else local.cluster.zones())):
+    count = len(set(map.zones().values()) if map else local.cluster.zones())
+    dealt = count if local.cluster.founded else len(local.cluster.zones())  # An upgrade may have parted them.
+    if zones not in (None, count, dealt):
         raise InvalidInput(f"{folder} holds a cluster of {count} zones, which `up` cannot change")
     if host:
         local.move_to(host)
-    if waiting_for := local.start(local.own_nodes(), timeout_s=20):
+    if waiting_for := local.start_all():
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
     return local.describe(local.pids())
 
@@ -98,6 +100,14 @@ def down(folder: Path | str) -> None:
     local = Local(Path(folder).resolve())
     with ports.locked(local.folder):
         local.stop(local.pids())
+
+
+def unlist(folder: Path, retired: set[str]) -> None:
+    """For a cluster on this machine, when a move ends that no command waits for. `up` makes good a failure."""
+    with contextlib.suppress(OSError, InvalidInput, NotFound):
+        local = Local(folder.resolve())
+        if local.runs_here() and any(node.id in retired for node in local.cluster.nodes):
+            local.unlist(retired)
 
 
 def _create(folder: Path, count: int, cores: int | None, zones: int | None, host: str | None) -> None:
@@ -145,6 +155,18 @@ class Local:
         self._spawn(nodes)
         return _run(self._await_serving(nodes, timeout_s))
 
+    def start_all(self) -> str | None:
+        """A node that was retiring may end its move meanwhile, and exit."""
+        while True:
+            nodes = self.own_nodes()
+            try:
+                return self.start(nodes, timeout_s=20)
+            except Unavailable:
+                if map := self.newest_map():
+                    self.follow(map)
+                if self.own_nodes() == nodes:
+                    raise
+
     def runs_here(self) -> bool:
         """False for the folder of separate machines."""
         return self._description.exists()
@@ -183,12 +205,19 @@ class Local:
             if self.runs_here():
                 names, pids = {node.name for node in self.cluster.nodes}, self.pids()
                 self.stop({name: pid for name, pid in pids.items() if name not in names})
-                write_private(self._description, json.dumps(self.describe(pids), indent=2).encode())
+                self._write_description(pids)
+
+    def unlist(self, ids: set[str]) -> None:
+        with ports.locked(self.folder):
+            seeds.rewrite(self.file, {it.id: {} for it in config.load(self.file).nodes if it.id not in ids})
+            self._write_description(self.pids())
 
     def start_new(self, nodes: list[Node]) -> None:
         """A forerunner's folder is set aside, and not deleted."""
         for node in nodes:
-            if Path(node.data).exists() and marked_id(node) != node.id:
+            marked = marked_id(node)
+            is_starting = not marked and self.is_running(node.name, self.pids().get(node.name))
+            if Path(node.data).exists() and marked != node.id and not is_starting:
                 self.stop({name: pid for name, pid in self.pids().items() if name == node.name})
                 Path(node.data).rename(f"{node.data}.replaced-{time.strftime('%Y%m%d-%H%M%S')}")
         self._spawn(nodes)
@@ -196,9 +225,9 @@ class Local:
     def await_started(self) -> None:
         self.start([node for node in self.cluster.nodes if node.name in self._spawned], timeout_s=20)
 
-    def require_running(self) -> None:
+    def require_running(self, nodes: Sequence[Node] = ()) -> None:
         """Raise if a node that was started here has stopped."""
-        for node in self.cluster.nodes:
+        for node in nodes or self.cluster.nodes:
             if node.name in self._spawned and self._spawned[node.name].returncode is not None:
                 raise Unavailable(f"{node.name} has stopped. {self._last_words(node)}")
 
@@ -260,6 +289,10 @@ class Local:
             return False
         return command.endswith(os.fsencode(f"\0node\0{self.file}\0{name}\0"))
 
+    def _write_description(self, pids: dict[str, int]) -> None:
+        self.cluster = config.load(self.file)  # Another command may have changed the machines.
+        write_private(self._description, json.dumps(self.describe(pids), indent=2).encode())
+
     def _log(self, node: Node) -> Path:
         return self.folder / f"{node.name}.log"
 
@@ -284,7 +317,7 @@ class Local:
                 threading.Thread(target=process.wait, daemon=True).start()  # leaves no zombie
                 self._spawned[node.name] = process
                 pids[node.name] = process.pid
-                write_private(self._description, json.dumps(self.describe(pids), indent=2).encode())
+                self._write_description(pids)
 
     async def _await_serving(self, nodes: list[Node], timeout_s: float) -> str | None:
         context = self._secrets.client_context()
@@ -307,7 +340,7 @@ class Local:
                     progressing_at = time.monotonic()
                 elif time.monotonic() - progressing_at > timeout_s:
                     return waits[0]
-                self.require_running()
+                self.require_running(nodes)
                 if time.monotonic() - began > _START_S:
                     raise Unavailable(f"{late[0].name} is not serving yet. {self._last_words(late[0])}")
                 self._spawn(late)  # a node that was just killed looks alive for a moment

@@ -94,13 +94,15 @@ class Machines:
     async def replace(self, name: str, host: str | None) -> None:
         if (old := self._live.map.named(name)) is None:
             raise self._unknown(name)
-        with self._unfinished(f"replace {name} {host}", lambda: [self._successor(old, host)]) as [new]:
+        is_up, draw = await self._survey.is_up(self._live.node(old.id)), lambda: [self._successor(old, host)]
+        has_died = not is_up and old.succeeds not in self._live.nodes
+        with self._unfinished(f"replace {name} {host}", draw, dead=[old.id] * has_died) as [new]:
 
             def put(map: Map) -> Map:
                 return map if map.machine(new.id) else changes.succeeded(map, old.id, new)
 
             if not self._live.map.machine(new.id):
-                if await self._survey.is_up(self._live.node(old.id)):
+                if is_up:
                     raise InvalidInput(
                         f"{name} is running. Stop it first, or add a machine and retire this one"
                     )
@@ -112,7 +114,8 @@ class Machines:
         """A host that the cluster has already is not added again."""
         assert self._local.cluster.unlisted
         port, known = self._local.cluster.unlisted.ports["front"], list[Machine]()
-        if zone is None and not all(re.fullmatch(r"zone\d+", it) for it in self._live.map.zones().values()):
+        were_dealt = all(re.fullmatch(r"zone\d+", it) for it in self._live.map.zones().values())
+        if zone is None and self._live.map.zones_are_declared and not were_dealt:
             raise InvalidInput(
                 "the cluster has zones of your own naming: give the new machines one with --zone"
             )
@@ -162,7 +165,9 @@ class Machines:
         )
 
     @contextmanager
-    def _unfinished(self, command: str, draw: Callable[[], list[Machine]]) -> Iterator[list[Machine]]:
+    def _unfinished(
+        self, command: str, draw: Callable[[], list[Machine]], dead: Collection[str] = ()
+    ) -> Iterator[list[Machine]]:
         """A command's new machines. They are noted until it returns, so that a second run adds no others."""
         path = self._local.folder / _UNFINISHED
 
@@ -172,7 +177,7 @@ class Machines:
                 noted = msgspec.json.decode(text, type=dict[str, list[Machine]])
                 found = noted.pop(command, [])
                 if machines:
-                    left = {it.id for it in self._live.map.machines if not it.stays}
+                    left = {it.id for it in self._live.map.machines if not it.stays or it.id in dead}
                     if found := [it for it in found if it.id not in left]:
                         self._say(f"Resuming an earlier run, with {', '.join(it.name for it in found)}.")
                     found = noted[command] = found or machines()

@@ -7,6 +7,7 @@ from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
 from hedgerow.cluster.machines import require_safe
 from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Machine
 from hedgerow.cluster.node.steward import Room, Steward
@@ -122,3 +123,42 @@ def test_a_retirement_that_needs_silent_machines_is_refused(map, leaving, silent
             require_safe(map(), after, silent.split())
     else:
         require_safe(map(), after, silent.split())
+
+
+@pytest.mark.parametrize(
+    "count, top, zones, f, k",
+    [
+        (4, "", 4, 1, 1),
+        (6, "", 6, 2, 2),
+        (9, "", 9, 4, 4),
+        (8, "zones = 7", 8, 3, 3),
+        (6, "zones = 5", 5, 2, 2),
+    ],
+)
+def test_whole_copies_are_coded_once_every_node_is_up(count, top, zones, f, k):
+    world = World(first := first_map(cluster_file(count, top)))
+    assert world.after(1, "m1") == {} and world.live.map == first
+    world.after(1)
+    moving = world.live.map
+    assert (len(set(moving.zones().values())), moving.layout.f, moving.layout.k) == (zones, f, k)
+    assert moving.layouts[:-1] == first.layouts and moving.f == first.f
+    assert world.after(DELAY) == {} and world.live.map == moving
+
+
+@pytest.mark.parametrize("count, top", [(1, ""), (2, ""), (3, ""), (4, "zones = 3"), (6, "zones = 3")])
+def test_three_zones_or_fewer_stay_as_they_are(count, top):
+    world = World(first := first_map(cluster_file(count, top)))
+    assert world.after(1) == {} and world.live.map == first
+
+
+def test_a_voter_without_storage_gets_its_vote_back_and_so_does_its_successor():
+    apart = "\nstorage = false\nrefs = true"
+    first = first_map(cluster_file(6, extra=lambda at: f'zone = "zone{at % 3 + 1}"' + apart * (at < 3)))
+    assert first.zones_are_declared
+    dead = changes.marked(first, "m0", is_dead=True)
+    assert set(dead.wanted_voters()) == {"m1", "m2", "m3"}
+    dead = changes.with_voters(dead, dead.wanted_voters())
+    assert set(changes.marked(dead, "m0", is_dead=False).wanted_voters()) == {"m0", "m1", "m2"}
+    for map in first, dead:
+        replaced = changes.admitted(changes.succeeded(map, "m0", machine(6)), ["m6"])
+        assert set(replaced.wanted_voters()) == {"m1", "m2", "m6"}

@@ -94,6 +94,31 @@ def test_the_only_zone_hands_over_its_copies_its_journal_and_its_clients(site):
     load.check()
 
 
+def test_one_grows_to_three_and_leaves_while_no_command_waits(site):
+    load = Load(site := site("a"))
+    with load.running():
+        assert "any 1 of its 3" in site.run("add", "--nodes", 2)
+    site.lose("a")
+    load.check()
+    site.run("retire", "a", "--yes", "--no-wait")
+    eventually(lambda: list(listed(site)), lambda names: names == ["node1", "node2"])
+    assert [node.name for node in config.load(site.file).nodes] == ["node1", "node2"]
+    load.check(["node1"])
+
+
+def test_an_interrupted_replace_does_not_stand_in_for_the_next_one(site):
+    site = site("abc")
+    site.lose("a")
+    with subprocess.Popen(site.command("replace", "a"), stdout=subprocess.PIPE) as interrupted:
+        interrupted.stdout.readline()
+        interrupted.kill()
+    first = config.load(site.file).node("a")
+    eventually(lambda: local.current_map(site.folder).machine("a").state == "retired")
+    site.stop("a", signal.SIGKILL)
+    site.run("replace", "a")
+    assert config.load(site.file).node("a").id not in ("a", first.id)
+
+
 def test_rows_are_written_and_found_while_a_zone_changes_hands_and_another_is_down(site):
     load = Load(site := site("abc", zones=3))
     site.stop("b")

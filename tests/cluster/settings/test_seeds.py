@@ -20,3 +20,20 @@ def test_one_node_leaves_one_is_replaced_and_one_comes(tmp_path, text):
     assert found == [("a", "a", 2), ("c+0000000a", "c2", 9), ("d+0000000a", "d2", 2)]
     assert cluster.founded and cluster.bucket() == "b/hedgerow"
     assert ("# Ours." in path.read_text()) == (text != INLINE)
+
+
+def test_comments_go_with_their_nodes(tmp_path):
+    entries = {name: f'\n# Rack {name}.\n# Top.\n[[nodes]]\nhost = "{name}"\n' for name in "abc"}
+    (path := tmp_path / "cluster.toml").write_text("".join(entries.values()))
+    seeds.rewrite(path, {"a": {}, "c": {}})
+    assert path.read_text() == "founded = true\n" + entries["a"] + entries["c"]
+
+
+def test_a_machine_may_be_named_by_an_ipv6_address_and_a_successor_is_preferred_for_the_index(tmp_path):
+    (path := tmp_path / "cluster.toml").write_text('[[nodes]]\nhost = "fd00::1"\nindex = true\n')
+    hosts = {"fd00::1": "fd00::3", "fd00::2": "fd00::2"}
+    seeds.rewrite(
+        path, {f"{it}+0000000a": {"name": it, "host": hosts[it], "serial": "0000000a"} for it in hosts}
+    )
+    found = [(it.name, it.host, it.index) for it in config.load(path).nodes]
+    assert found == [("fd00::1", "fd00::3", True), ("fd00::2", "fd00::2", False)]

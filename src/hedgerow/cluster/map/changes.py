@@ -114,7 +114,7 @@ def replaced(map: Map, id: str, new: Machine) -> Map:
         raise InvalidInput(f"{old.name} is {old.state}, and has no place that another could take")
     if old.name == new.name:
         map = _with_machine(map, replace(old, name=id + REPLACED))
-    new = replace(new, zone=old.zone, storage=old.storage, succeeds=id)
+    new = replace(new, zone=old.zone, storage=old.storage, succeeds=id, is_for_journal=old.is_for_journal)
     machines = _with_machines(map, [new], {id: "retiring"})
     if id not in map.layout.machines:
         return _moving(map, machines, map.layout.f, map.layout.k)

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
+from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map, State
 from hedgerow.cluster.map.shares import Fitness, planned
 from hedgerow.cluster.settings.config import Cluster, Node, copies_in
 
@@ -33,9 +33,9 @@ def first_map(cluster: Cluster) -> Map:
 
 def machine_of(node: Node) -> Machine:
     address = node.host, node.ports["front"]
-    return Machine(
-        node.id, node.name, *address, node.zone, node.storage, "retiring" if node.retire else "active"
-    )
+    state: State = "retiring" if node.retire else "active"
+    is_apart = node.refs and not node.storage
+    return Machine(node.id, node.name, *address, node.zone, node.storage, state, is_for_journal=is_apart)
 
 
 def _row(slot: int, teams: dict[str, list[str]]) -> list[str]:

@@ -36,6 +36,8 @@ class Machine(msgspec.Struct, frozen=True):
     state: State = "active"
     succeeds: str = ""
     """The id of the machine whose place it takes, if any."""
+    is_for_journal: bool = False
+    """Whether it was set apart to vote for its zone."""
 
     @property
     def stays(self) -> bool:
@@ -141,10 +143,11 @@ class Map(msgspec.Struct, frozen=True):
         }
 
     def wanted_voters(self) -> tuple[str, ...]:
-        """One machine of each zone, among those that stay: a living one first, and then one that votes already."""
-        staying = (it for it in self.machines if it.state in ("active", "dead"))
+        """One machine of each zone, among those that stay: a living one, one set apart, one that votes already."""
+        staying = [it for it in self.machines if it.state in ("active", "dead")]
+        staying.sort(key=lambda it: (it.state == "dead", not it.is_for_journal, it.id not in self.voters))
         chosen: dict[str, str] = {}
-        for it in sorted(staying, key=lambda it: (it.state == "dead", it.id not in self.voters)):
+        for it in staying:
             chosen.setdefault(it.zone, it.id)
         return tuple(chosen.values())
 

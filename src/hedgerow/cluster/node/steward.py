@@ -16,6 +16,7 @@ from hedgerow.errors import InvalidInput, Unavailable
 _POLL_SECONDS = 0.5
 _ROUNDS = 60
 """In the time after which a machine is given up."""
+_LONGEST_ROUND_SECONDS = 30
 
 logger = logging.getLogger(__name__)
 
@@ -39,13 +40,14 @@ class Steward:
         self._said: set[str] = set()
 
     async def run(self) -> NoReturn:
+        round_seconds = min(self._dead_seconds / _ROUNDS, _LONGEST_ROUND_SECONDS)
         while True:
             map = self._live.map
             if self._live.me.refs:
                 with suppress(Unavailable):
                     await self.step()
             is_awaited = any(it.state == "joining" for it in map.machines)
-            seconds = max(_POLL_SECONDS, 0 if is_awaited else self._dead_seconds / _ROUNDS)
+            seconds = max(_POLL_SECONDS, 0 if is_awaited else round_seconds)
             with suppress(TimeoutError):
                 async with asyncio.timeout(seconds):
                     while (await self._live.newer(map.version)).machines == map.machines:

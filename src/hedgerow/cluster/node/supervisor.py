@@ -52,8 +52,16 @@ def worker_roles(me: Node) -> list[str]:
     return ["front"] * me.cores + ["blobs"] * blobs + ["index"] * me.index + ["home", "keeper"]
 
 
-def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str]] = worker_roles) -> None:
-    """Run until SIGTERM or SIGINT, as the leader of a process group that holds all the node's processes."""
+def run_node(
+    cluster_file: Path,
+    name: str,
+    roles: Callable[[Node], Sequence[str]] = worker_roles,
+    unlist: Callable[[set[str]], None] = lambda _: None,
+) -> None:
+    """Run until SIGTERM or SIGINT, as the leader of a process group that holds all the node's processes.
+
+    `unlist` is given the ids of the retired machines, whenever they change.
+    """
     cluster = load(cluster_file)
     me = admission.own_entry(cluster, name)
     migration.require_etcd(cluster, me)
@@ -71,7 +79,7 @@ def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str
         with contextlib.suppress(asyncio.CancelledError):
             async with Supervisors(secrets.client_context()) as supervisors:
                 while True:
-                    me = await _Supervisor(cluster, me, supervisors, worker).run(roles)
+                    me = await _Supervisor(cluster, me, supervisors, worker).run(roles, unlist)
 
     asyncio.run(run(me))
     logger.info("stopped")
@@ -96,7 +104,7 @@ class _Supervisor:
         is_founder = me.refs and not me.serial
         self._founding = Founding(cluster, me, self._folder, supervisors) if is_founder else None
 
-    async def run(self, roles: Callable[[Node], Sequence[str]]) -> Node:
+    async def run(self, roles: Callable[[Node], Sequence[str]], unlist: Callable[[set[str]], None]) -> Node:
         """It returns only if the node proves to be another machine of the map."""
         self._roles_of, cluster, me = roles, self._cluster, self._me
         async with contextlib.AsyncExitStack() as stack:
@@ -114,7 +122,9 @@ class _Supervisor:
             await admission.compare_buckets(cluster, others, self._supervisors)
             stack.enter_context(self._disk)
             logger.info("started")
-            tasks = [asyncio.create_task(job) for job in (self._await_other_identity(), *self._jobs())]
+            unlisting = self._live.run_with(self._retired, partial(asyncio.to_thread, unlist))
+            jobs = self._await_other_identity(), unlisting, *self._jobs()
+            tasks = [asyncio.create_task(job) for job in jobs]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 return done.pop().result()
@@ -138,6 +148,9 @@ class _Supervisor:
 
     def _state(self) -> State | None:
         return machine.state if (machine := self._live.map.machine(self._me.id)) else None
+
+    def _retired(self) -> set[str] | None:
+        return {it.id for it in self._live.map.machines if it.state == "retired"} or None
 
     def _roles(self) -> list[str]:
         return [] if self._state() in (None, "retired") else list(self._roles_of(self._live.me))

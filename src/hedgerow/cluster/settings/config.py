@@ -163,15 +163,19 @@ class Cluster(msgspec.Struct, frozen=True):
         return f"{self.s3.bucket}/{self.s3.prefix.strip('/')}" if self.s3 else None
 
 
-_Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$", max_length=253)]
-_Host = Annotated[str, msgspec.Meta(pattern=r"^([A-Za-z0-9_.-]+|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*)$")]
+_NAME = "[A-Za-z0-9][A-Za-z0-9_.-]*"
+_IPV6 = "[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*"
+_Name = Annotated[str, msgspec.Meta(pattern=f"^{_NAME}$", max_length=253)]
+_Host = Annotated[str, msgspec.Meta(pattern=f"^([A-Za-z0-9_.-]+|{_IPV6})$")]
+_NodeName = Annotated[str, msgspec.Meta(pattern=f"^({_NAME}|{_IPV6})$", max_length=253)]
+"""An added machine is named by its host."""
 _Port = Annotated[int, msgspec.Meta(ge=1, le=65536 - len(ROLES))]
 _Cores = Annotated[int, msgspec.Meta(ge=1)]
 
 
 class _NodeEntry(msgspec.Struct, forbid_unknown_fields=True):
     host: _Host
-    name: _Name | None = None
+    name: _NodeName | None = None
     zone: _Name | None = None
     data: str | None = None
     port: _Port | None = None
@@ -277,9 +281,12 @@ def ports_from(first: int) -> dict[str, int]:
 
 
 def _declares_zones(file: _File, zones: list[str]) -> bool:
-    """`cluster init` writes the default zones out, so those declare nothing."""
+    """`cluster init` writes the default zones out, and a large cluster must give their number: neither declares any."""
     if file.keep_zones is not None:
         return file.keep_zones
+    is_number_chosen = file.zones and file.zones <= _MOST_UNSTATED_ZONES
+    if is_number_chosen or any(entry.refs and not entry.storage for entry in file.nodes):
+        return True
     is_stated = file.zones or any(entry.zone for entry in file.nodes if entry.storage)
     return bool(is_stated) and zones != default_zones(len(zones))
 
@@ -290,7 +297,7 @@ def require_name(name: str) -> None:
 
 def require_host(cluster: Cluster, host: str) -> None:
     """Refuse one that could not be a node of this cluster."""
-    _require(host, _Host, "a host name or an address. A port is given in the cluster file")
+    _require(host, _NodeName, "a host name or an address. A port is given in the cluster file")
     if not is_loopback(host) and any(is_loopback(node.host) for node in cluster.nodes):
         raise InvalidInput(
             f"{host} could not reach nodes that are on loopback. Use `cluster up --host` first"
