@@ -122,7 +122,7 @@ class _Supervisor:
             await admission.compare_buckets(cluster, others, self._supervisors)
             stack.enter_context(self._disk)
             logger.info("started")
-            unlisting = self._live.run_with(self._retired, partial(asyncio.to_thread, unlist))
+            unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))
             jobs = self._await_other_identity(), unlisting, *self._jobs()
             tasks = [asyncio.create_task(job) for job in jobs]
             try:
