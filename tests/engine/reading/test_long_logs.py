@@ -57,6 +57,31 @@ def test_facts_outlive_the_growth_of_their_table():
     assert asked == numbers.tolist() and facts.nbytes < 1 << 20
 
 
+def test_a_fact_that_two_reads_found_otherwise_is_one_or_the_other():
+    """As a leaf's serial is, if it was forgotten between them. A blend would name some other leaf's states."""
+    facts, serials = memo.Facts(np.int64), iter([0, 1, 7, 7])
+
+    async def work():
+        async def start(numbers):
+            async def find(unknown):
+                await may_end.wait()
+                return dict.fromkeys(unknown, serial)
+
+            serial, may_end = next(serials), asyncio.Event()
+            read = asyncio.create_task(facts.get(numbers, find))
+            await asyncio.sleep(0)
+            return lambda: may_end.set() or read
+
+        first, second, large = [await start(it) for it in (np.arange(1), np.arange(1), np.arange(1, 2000))]
+        await first()
+        waiting = await start(np.arange(2000))
+        await second()
+        await large()
+        assert (await waiting())[0] in (0, 1)
+
+    asyncio.run(work())
+
+
 def test_commits_share_the_checks_of_a_leaf_and_a_dropped_view_is_freed_at_once(tmp_path, monkeypatch):
     monkeypatch.setattr(tree, "LEAF_BITS", 2)
     monkeypatch.setattr(tree, "LEAF_MASK", 3)

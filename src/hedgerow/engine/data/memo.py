@@ -26,7 +26,7 @@ _NAME_BYTES = 300
 
 
 class Facts:
-    """A natural number that never changes, for each of some numbers. It starts afresh when it outgrows its budget."""
+    """A natural number that stays true, for each of some numbers. It starts afresh when it outgrows its budget."""
 
     def __init__(self, dtype: type[np.integer], budget_bytes: int = 0) -> None:
         self._dtype = dtype
@@ -43,7 +43,7 @@ class Facts:
         if not found.all():
             # The first reads of a scan all meet the same segments, and only one need look them up.
             async with self._finding_many if len(distinct(numbers[found == 0])) > _MANY else nullcontext():
-                found |= self._known(numbers)
+                found = np.where(found, found, self._known(numbers))
                 if len(unknown := distinct(numbers[(lacking := found == 0)])):
                     facts = await find(asked := unknown.tolist())
                     new = np.add([facts[number] for number in asked], 1)
