@@ -122,6 +122,29 @@ def test_a_share_whose_holders_all_die_is_made_again_from_the_log(simulate):
     simulate(story, zones=[1] * 7)
 
 
+def test_a_new_holder_takes_in_all_that_lies_before_a_segment_that_nobody_can_read(simulate):
+    async def story(network):
+        async def packed_claims(segment, slots):
+            if segment == network.log[-1]:
+                raise Unavailable("its machines are down")
+            return await read(segment, slots)
+
+        async def is_lost(_):
+            return False
+
+        await network.work([network.front()], 3)
+        await network.write(network.front(), list(range(100)))
+        read, network.packed_claims, network.is_lost = network.packed_claims, packed_claims, is_lost
+        network.kill("a0")
+        await asyncio.sleep(1)
+        shutil.rmtree(network.folder / "a0")
+        network.boot("a0")
+        await asyncio.sleep(5)
+        assert network.holding("a0").shard.position == len(network.log) - 1
+
+    simulate(story, zones=(1, 1, 1))
+
+
 def test_a_stutter_moves_nothing_and_reboots_make_one_stand_in(simulate):
     async def story(network):
         _, front = await begin(network)

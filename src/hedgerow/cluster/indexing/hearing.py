@@ -101,23 +101,25 @@ class HearingFeed(Feed):
                     break
             self.is_live |= any(found.values())
             if found or overdue:
-                return found | await self._fetch(overdue, slots)
+                return await self._with_fetched(found, overdue, slots)
             self._news.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(left):
                     await self._news.wait()
         return {}
 
-    async def _fetch(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
+    async def _with_fetched(
+        self, found: dict[int, Bytes | None], segments: Mapping[int, Segment], slots: Slots
+    ) -> dict[int, Bytes | None]:
         given = await self._helpers.ask(segments, self._slots)
-        found = {
-            number: self._packed(it, given[it.object])
-            for number, it in segments.items()
-            if it.object in given
-        }
-        return found | await super().all_claims(
-            {at: it for at, it in segments.items() if at not in found}, slots
-        )
+        found |= {at: self._packed(it, given[it.object]) for at, it in segments.items() if it.object in given}
+        left = {at: it for at, it in segments.items() if at not in found}
+        try:
+            return found | await super().all_claims(left, slots)
+        except Unavailable:
+            if not found or min(left) < min(found):
+                raise
+            return found
 
     def _packed(self, segment: Segment, squeezed: bytes | None) -> Bytes | None:
         if not (count := Slicer(segment).count(self._slots)):
