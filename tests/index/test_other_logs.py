@@ -141,3 +141,24 @@ def test_two_copies_of_a_store_may_share_a_folder_of_runs(tmp_path):
                 await log.check(index, len(log.segments))
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("size", [20, 5], ids=["another holder", "no holder"])
+def test_a_rerun_does_not_rely_on_a_file_of_a_log_that_parted_among_collected_segments(tmp_path, size):
+    """Nothing in the log tells that file from its own, since both histories' tenth segments are gone."""
+    log, other = filled(ModelLog(0), 10), filled(ModelLog(0), 9)
+    other.random.seed(1)
+    other.append(size)
+    log.repeat(10)
+
+    async def main():
+        for name, each in ("ours", filled(log, 9)), ("theirs", other):
+            await Shard(tmp_path / name, each).reach(len(each.segments))
+            await settled()
+        (theirs,) = saved(tmp_path / "theirs")
+        theirs.path.rename(tmp_path / "ours" / theirs.path.name)
+        log.gone.add(10)
+        await log.check(Shard(tmp_path / "ours", log), 20)
+        await settled()
+
+    asyncio.run(main())

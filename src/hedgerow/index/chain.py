@@ -1,7 +1,7 @@
 """A chain: runs and tables that cover an unbroken stretch of the log, for some slots."""
 
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
@@ -57,12 +57,24 @@ def has_holders(chain: Chain) -> bool:
 
     Its pieces may have been made by different processes, before and after a holder was collected.
     """
+    return all(piece.has_claims_of(wanted) for piece, wanted in _relied_on(chain)) and not impostors(chain)
+
+
+def impostors(chain: Chain) -> list[Run]:
+    """The runs that have some other segment where the last piece expects a holder.
+
+    If a run's last segments are collected, the log cannot tell it from that of a copy of the store which parted there.
+    """
+    last = chain[-1].piece
+    earlier = ((it, wanted) for it, wanted in _relied_on(chain) if it is not last)
+    return [it for it, wanted in earlier if isinstance(it, Run) and it.belies(last.roster, wanted)]
+
+
+def _relied_on(chain: Chain) -> Iterator[tuple[Piece, I64]]:
     needed = chain[-1].piece.roster.needed
-    return not len(needed) or all(
-        piece.has_claims_of(wanted)
-        for piece, floor in chain
-        if len(wanted := needed[slice(*needed.searchsorted((floor, piece.last + 1)))])
-    )
+    for piece, floor in chain:
+        if len(wanted := needed[slice(*needed.searchsorted((floor, piece.last + 1)))]):
+            yield piece, wanted
 
 
 class Sieve(NamedTuple):

@@ -80,13 +80,13 @@ class Cover:
         found = chain.holder(self._behind[0], signature) if signature else 0
         return found if found and all(chain.holder(it, signature) == found for it in self._behind[1:]) else 0
 
-    def orphan(self) -> Piece | None:
-        """A piece with a twin whose holder is not there."""
+    def misfits(self) -> list[Piece]:
+        """A piece with a twin whose holder is not there, and any run that would lend that twin other claims."""
         for links in self.chains.values():
             for end, (piece, _) in enumerate(links, 1):
                 if len(piece.roster.needed) and not _has_holders(links[:end]):
-                    return piece
-        return None
+                    return [piece, *chain.impostors(links[:end])]
+        return []
 
     def next_merge(self, guided: range = range(0)) -> Merge | None:
         """The cheapest for each run that it saves. A large one holds up the others for one slot at most.

@@ -110,6 +110,13 @@ class Run:
         self._unlisted_holders = np.union1d(self._unlisted_holders, unlisted)
         return True
 
+    def belies(self, later: Roster, holders: I64) -> bool:
+        """Whether it has another segment in the place of one of these. A holder is listed while it has a checkpoint."""
+        unlisted = self.roster.unlisted(holders)
+        others = unlisted[among(unlisted, self.checkpoints.numbers)].tolist()
+        are_explained = not others or {*self.lacking, *self.roster.twins[1].tolist()}.issuperset(others)
+        return not (are_explained and self.roster.agrees_with(later, holders))
+
     def _read(self, offset: int, count: int) -> bytes:
         """Damage can ask for any number of bytes."""
         is_there = offset + count <= os.fstat(self._file).st_size

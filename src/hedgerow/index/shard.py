@@ -339,7 +339,7 @@ class Shard(Index):
                 is_part = entry.producer == PART_PRODUCER  # Its claims could only save uploads.
                 arrivals.append(Arrival(checkpoint=(checkpoint if is_part else checkpoints.of_lost)(entry)))
             elif holder := coming.get(signed) or self._holder(signed):
-                arrivals.append(Arrival(holder=holder, checkpoint=checkpoint(entry)))
+                arrivals.append(Arrival(signature=signed, holder=holder, checkpoint=checkpoint(entry)))
             else:
                 break
             if room <= 0 or number == self._cover.limit:
@@ -500,10 +500,11 @@ class Shard(Index):
     def _arrange(self, *new: Memtable) -> None:
         tables = [piece for piece in self._cover.pieces if isinstance(piece, Memtable)]
         pieces: dict[Piece, None] = dict.fromkeys([*self._runs.values(), *tables, *new])
-        while orphan := (arranged := Cover(self._slots, pieces)).orphan():
-            del pieces[orphan]
-            if isinstance(orphan, Run):
-                self._unlink(self._runs.pop(orphan.path).path)
+        while misfits := (arranged := Cover(self._slots, pieces)).misfits():
+            for each in misfits:
+                del pieces[each]
+                if isinstance(each, Run):
+                    self._unlink(self._runs.pop(each.path).path)
         self._cover = arranged
 
     def _drop(self, damage: Damaged) -> None:

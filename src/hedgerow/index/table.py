@@ -89,6 +89,7 @@ class Memtable:
         self.lacking: dict[int, bool] = {}
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
+        self._earlier_holders: set[tuple[bytes, int]] = set()
         self._roster: Roster | None = None
         self.native = _memory_for(self._room)
         _native.clear(self.native, slots)
@@ -105,7 +106,9 @@ class Memtable:
 
     @property
     def roster(self) -> Roster:
-        self._roster = self._roster or Roster.of(self._holders, self._twins)
+        self._roster = self._roster or Roster.of(
+            [*self._holders.items(), *self._earlier_holders], self._twins
+        )
         return self._roster
 
     @property
@@ -146,6 +149,8 @@ class Memtable:
                 self.lacking[self.last] = claims_ids(checkpoint)
             if holder:
                 self._twins.append((holder, self.last))
+                if holder < self.first:
+                    self._earlier_holders.add((signature, holder))
             elif signature:
                 self._holders.setdefault(signature, self.last)
             if name and are_new:

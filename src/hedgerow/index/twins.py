@@ -2,7 +2,7 @@
 
 import sys
 from bisect import bisect, bisect_left
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -14,7 +14,8 @@ from hedgerow.format.segment import Segment
 LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
 KEPT_HOLDERS = 1 << 14
-"""Of those in a run that have no twin yet, the newest. The first rerun of an older one adds its claims again."""
+"""Of those in a run that have no twin yet, the newest. The first rerun of an older one adds its claims again.
+It must be at least `checkpoints.KEPT`."""
 _MARKS = 1 << 22
 _MANY_TWINS = 1024
 
@@ -25,7 +26,10 @@ def signature(segment: Segment) -> bytes:
 
 
 class Roster:
-    """Of the segments of one table or run: those that can be holders, and the twins."""
+    """Of the segments of one table or run: those that can be holders, and the twins.
+
+    It also lists the earlier holders on which its twins rely, so that their signatures can be compared.
+    """
 
     def __init__(self, holders: I64, twins: I64) -> None:
         """`holders` has the two halves of each one's signature, and its number. `twins` is as in `Matches`."""
@@ -33,15 +37,18 @@ class Roster:
         self.halves = holders[0].data
 
     @classmethod
-    def of(cls, holders: Mapping[bytes, int], twins: Sequence[tuple[int, int]]) -> "Roster":
-        halves = np.frombuffer(b"".join(holders), np.int64).reshape(-1, 2).T
-        numbers = np.fromiter(holders.values(), np.int64)
+    def of(cls, holders: Sequence[tuple[bytes, int]], twins: Sequence[tuple[int, int]]) -> "Roster":
+        halves = np.frombuffer(b"".join(signed for signed, _ in holders), np.int64).reshape(-1, 2).T
+        numbers = np.array([number for _, number in holders], np.int64)
         return cls(_ordered(np.vstack([halves, numbers])), np.array(twins, np.int64).reshape(-1, 2).T)
 
     @classmethod
     def join(cls, parts: Sequence[tuple["Roster", int]]) -> "Roster":
         """Each roster counts from the segment that is given with it."""
-        holders = [roster._holders[:, roster._holders[2] >= floor] for roster, floor in parts]
+        first = parts[0][1]
+        holders = [
+            it._holders[:, (it._holders[2] >= floor) | (it._holders[2] < first)] for it, floor in parts
+        ]
         twins = [roster.twins[:, roster.twins[1] >= floor] for roster, floor in parts]
         return cls(_ordered(np.hstack(holders)), np.hstack(twins))
 
@@ -83,6 +90,16 @@ class Roster:
 
     def unlisted(self, holders: I64) -> I64:
         return holders[~among(holders, self._numbers)]
+
+    def agrees_with(self, other: "Roster", holders: I64) -> bool:
+        """Whether those of these holders that both list have the same signatures."""
+        both = holders[among(holders, self._numbers) & among(holders, other._numbers)]
+        ours, theirs = (it._holders[0, it._order[it._numbers.searchsorted(both)]] for it in (self, other))
+        return np.array_equal(ours, theirs)
+
+    @cached_property
+    def _order(self) -> I64:
+        return np.argsort(self._holders[2])
 
     @cached_property
     def _numbers(self) -> I64:
