@@ -8,4 +8,4 @@
 
 **Fix.** While nobody answers, and too few have for a lower k, it looks at each other zone again every half second or so.
 
-**Test.** `tests/simulation/test_coded_objects.py`. On three machines a put has no timer, so there it is still the client that must try again.
+**Test.** `tests/simulation/test_coded_objects.py`.

@@ -9,6 +9,7 @@ from world import EAGER_PARKING, NO_RIDING, simulate
 from hedgerow.collect import check
 from hedgerow.collect.routine import Collector
 from hedgerow.errors import Unavailable
+from hedgerow.storage.copies import Copies, verify_copies
 
 
 async def fill(world):
@@ -74,3 +75,26 @@ def test_a_pack_that_seems_damaged_only_once_hides_no_loss_behind_it():
         assert (await check.check(process.engine)).missing
 
     simulate(0, story, NO_RIDING)
+
+
+@pytest.mark.parametrize(
+    ("copies", "short", "verdicts"),
+    [
+        (Copies("readable", intact=["a", "b", "c"]), 1, []),
+        (Copies("unknown", intact=["a"], damaged=["b"], unreachable=["c", "d"]), 0, []),
+        (Copies("lost", intact=["a"], damaged=["b", "c", "d"]), 0, ["lost"]),
+    ],
+    ids=["owners have fragments of two ks", "machines are away", "lost"],
+)
+def test_the_state_of_an_object_decides_and_not_its_holders(copies, short, verdicts, monkeypatch):
+    async def story(world):
+        async def verify(objects, names):
+            return await verify_copies(objects, names) | dict.fromkeys({first} & {*names}, copies)
+
+        first = await fill(world)
+        monkeypatch.setattr(check, "verify_copies", verify)
+        checking = check._Check((await world.start()).engine)
+        assert (await checking.run()).short_of_copies == short
+        assert list((await checking.verdicts(set())).values()) == verdicts
+
+    simulate(0, story)

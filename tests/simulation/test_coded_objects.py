@@ -179,22 +179,23 @@ def test_a_spare_steps_in_and_then_k_gives_way(fault, away, k):
     without_repair(0, NINE, story)
 
 
-@pytest.mark.parametrize("size_bytes", [40, 3000])
+@pytest.mark.parametrize(("names", "size_bytes"), [("a b c", 40), (FIVE, 40), (FIVE, 3000)])
 @pytest.mark.parametrize("fault", ["cut off", "restarted"])
-def test_a_put_beside_hung_disks_turns_to_a_machine_that_is_back(fault, size_bytes):
+def test_a_put_beside_hung_disks_turns_to_a_machine_that_is_back(fault, names, size_bytes):
     async def story(world):
         await world.start()
         row = row_of(world, name := object_name(1, data := world.random.randbytes(size_bytes)))
-        row[1].puts_wait_until = row[2].puts_wait_until = 10**6
+        for machine in row[1 : 1 + world.map.f]:
+            machine.puts_wait_until = 10**6
         if fault == "restarted":
-            await row[4].crash()
-            world.loop.call_later(4, row[4].start)
+            await row[-1].crash()
+            world.loop.call_later(4, row[-1].start)
         else:
-            row[4].cut_until = world.loop.now + 4
+            row[-1].cut_until = world.loop.now + 4
         await asyncio.wait_for(row[0].objects.put(name, data), 10)
-        assert held_by_all(world, name).count(WHOLE) == 3
+        assert held_by_all(world, name).count(WHOLE) == world.map.f + 1
 
-    without_repair(0, FIVE, story)
+    without_repair(0, names, story)
 
 
 def test_a_put_is_refused_without_a_majority():

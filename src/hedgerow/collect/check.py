@@ -114,6 +114,8 @@ class _Check:
         """The objects with no good copy."""
         self._gone: set[str] = set()
         """Those of which there is not even a damaged one."""
+        self._unproved: set[str] = set()
+        """Those that a machine which is away may bring back."""
         self._is_unreadable = False
 
     @property
@@ -162,7 +164,7 @@ class _Check:
             : len(noted) + MAX_FINDINGS
         ]:
             found[name] = "only in history" if name in past else "lost"
-        return found
+        return {name: verdict for name, verdict in found.items() if name not in self._unproved}
 
     async def _go_back(self, stored: set[int]) -> None:
         """The holders verify one step's objects while this process reads the next one's packs."""
@@ -403,6 +405,8 @@ class _Check:
         for name, copies in found.items():
             if not copies.is_readable:
                 self._lost.add(name)
+                if copies.damaged and copies.unreachable:
+                    self._unproved.add(name)
             if not (copies.is_readable or copies.damaged):
                 if copies.unreachable:
                     await self._prove_absent(name)
@@ -412,7 +416,7 @@ class _Check:
                 self._is_unreadable |= not copies.is_readable
                 self._report.damaged += 1
                 self._note(Finding("damaged", name, copies.describe()))
-            elif copies.missing or copies.unreachable:
+            elif copies.missing or copies.unreachable or not copies.is_covered:
                 self._report.short_of_copies += 1
 
     async def _prove_absent(self, name: str) -> None:

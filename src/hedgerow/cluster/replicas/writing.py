@@ -225,6 +225,8 @@ class _Put:
             self._doubt([node for node in self._running.values() if expected(node) > patience])
             self._untried.sort(key=lambda node: (self._lags(node), expected(node)))
             self._wait(patience, is_hasty=patience < MOST_PATIENCE_SECONDS)
+        else:
+            self._wait(MOST_PATIENCE_SECONDS, is_hasty=False)
         try:
             self._top_up()
             await self._ended
