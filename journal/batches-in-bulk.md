@@ -25,6 +25,7 @@ In the simulator, with 7 of 15 failing at once, ms at the median and at worst in
 | silent | 595, 640 | 615, 660 |
 | deaf | 1,250, 1,620 | 1,240, 1,570 |
 
-A deaf leader misses the target of 1 s at the median either way, since only it can tell, and it waits a second.
+A deaf leader missed the target of 1 s at the median either way, since only it can tell, and it waited a second. Resigning sooner would end a reign at each short pause of the followers.
+So it now marks its messages after two ticks, and followers count those as silence. One that was only paused answers before its own count runs out. The last row became 680 and 890.
 
 **Not tried:** no spare, since each slow sync would then be waited for; and relays, which 101 machines may need.

@@ -50,7 +50,8 @@ A cluster of 0.6.0 was opened, grown from 3 to 5 and shrunk again in the same wa
 
 ## Limits
 
-- **Voters of the past.** The bad must be a minority of the candidate's voters. Founders that all have old disks are stopped only by what they hear: a later member within 1 s, or a later map from any node. A cluster that grew from one machine has one founder.
+- **Voters of the past.** The bad must be a minority of the candidate's voters. Founders that all have old disks are stopped only by what is outside those disks: a later member within 1 s, a later map from any node, an added machine in the cluster file, or a note beside the secrets. A cluster that grew from one machine has one founder, and a snapshot of that whole machine has none of these.
+  The file alone was not enough, since `add` rewrites only the operator's copy. Waiting for every machine that is still joining would close more, but one that never comes would stop the next restart. A client's map version refuses only that client: it is unproven, and would let one client stop a cluster.
 - **Even numbers.** A zone has two votes for about a tick while its voter changes. Between one voter and three there are two, and both are needed.
 - **Seats are never dropped,** since an older "away" could then come back. Each machine that ever voted adds about 25 bytes to each message and record.
 - A cold start takes up to 1 s longer.

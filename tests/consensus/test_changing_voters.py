@@ -11,7 +11,7 @@ from test_witnesses import Witnessed
 
 from hedgerow.cluster.journal.consensus import replica, steps
 from hedgerow.cluster.journal.consensus.election import Order
-from hedgerow.cluster.journal.consensus.messages import Poll, Report, Vote, VoteRequest
+from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Poll, Report, Vote, VoteRequest
 from hedgerow.cluster.journal.consensus.steps import Goal
 
 KINDS = [], [Witnessed], [Absences], [Absences, Witnessed]
@@ -189,3 +189,64 @@ def test_a_salvage_does_not_wait_for_the_past_voters_of_the_best_journal():
         world.nodes[name].member.replica.allow(Order(salvage=True, voters=tuple("CDE")))
     world.run(2000)
     assert [node.member.replica.voters for node in world.leaders()] == [tuple("CDE")]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_order_to_salvage_does_not_bring_its_voters_back_once_they_have_changed(seed):
+    world = Growing(seed, 3)
+    world.run(200)
+    world._note_commits = world._check_voter = lambda _: None
+    for name in "ABC":
+        world.nodes[name].member.replica.allow(Order(salvage=True, voters=tuple("ABC")))
+    world.run(2000)
+    world.want("ABCDE")
+    world.run(2000)
+    (leader,) = world.leaders()
+    assert len(leader.member.replica.voters) == 5
+    two = [world.nodes[name] for name in "ABC" if name != leader.name]
+    three = [node for node in world.nodes.values() if node not in two]
+    world.cut(two, three)
+    world.cut(three, two)
+    world.run(3000)
+    assert world.leaders() == [leader]
+
+
+@pytest.mark.parametrize("kind", [Append, Report])
+def test_a_founder_on_an_old_disk_does_not_forget_that_it_heard_of_later_voters(kind):
+    world = founders_on_old_disks(1, is_cut_off=True, knows_floor=False, listening_ticks=30)
+    world.serve(2000)
+    leader = world.leaders()[0].member.replica
+    leader.leadership.hurry()
+    said = {Append: dict(leader.leadership.letters(0))["A"], Report: leader._report("A")}
+    world._deliver(leader.me, "A", said[kind])
+    world.serve(5000)
+    assert "the voters have changed" in world.nodes["A"].member.replica.election.waiting_for()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_two_founders_on_old_disks_heed_a_third_that_was_away_in_their_time(seed):
+    world = Growing(seed, 3)
+    (leader,) = world.leaders()
+    away = next(world.nodes[name] for name in "ABC" if name != leader.name)
+    world.crash(away)
+    world.serve(100)
+    leader.member.replica.leadership.give_up(away.name)
+    world.serve(1500)
+    old = {name: world.nodes[name].disk for name in "ABC" if name != away.name}
+    world.start(away)
+    world.reach("ABCDE")
+    for name in "DE":
+        world.crash(world.nodes[name])
+    world.put_back(old | {away.name: away.disk}, listening_ticks=10)
+    world.serve(5000)
+    assert not world.leaders()
+
+
+def test_leaving_out_a_machine_that_has_no_vote_does_not_make_a_cold_start_wait_for_one_that_is_away():
+    step = Lockstep()
+    assert step.drive("A", "BCDE", leads)
+    step.replicas["A"].leadership.give_up("E")
+    assert step.drive("A", "BCD", lambda it: leads(it) and it.known_seat("E").life == AWAY)
+    step.restart()
+    step.replicas["A"].allow(Order(frozenset("DF")))
+    assert step.drive("A", "BC", leads)

@@ -13,8 +13,8 @@ from hedgerow.cluster.journal.consensus.replica import UNFIT_TICKS, Replica
 @pytest.mark.parametrize("size, count, trials", [(3, 1, 30), (5, 2, 20), (15, 1, 3), (15, 7, 3)])
 def test_a_leader_is_soon_replaced(fault, size, count, trials):
     times = [failover(Settled(seed, size), fault, count) for seed in range(trials)]
-    # Nobody but a deaf leader itself can tell that it is, and it waits a second.
-    assert statistics.median(times) <= (1200 if fault == "deaf" else 700)
+    # Nobody but a deaf leader itself can tell that it is, which takes two ticks.
+    assert statistics.median(times) <= (850 if fault == "deaf" else 700)
     assert max(times) <= 2000
 
 
@@ -110,3 +110,14 @@ def test_only_a_majority_and_one_get_each_batch_at_once_and_the_rest_soon_stand_
         world.crash(node)
     assert world.until_a_write() <= 150
     assert sum(bool(node.member) for node in receivers()) == 4
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_leader_stays_through_a_short_pause_of_all_its_followers(seed):
+    world = Settled(seed, 3)
+    (leader,) = world.leaders()
+    reign = leader.member.replica.reign
+    for node in world.nodes.values():
+        node.paused_until = world.now + 750 * (node is not leader)
+    world.serve(2000)
+    assert leader.member.replica.reign == reign

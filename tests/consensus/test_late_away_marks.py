@@ -131,6 +131,7 @@ def check_a_cold_start_with_a_late_report(step, report, old, heard, monkeypatch)
 
 
 def test_a_write_is_kept_though_a_member_reported_the_seats_of_a_rival(monkeypatch):
+    monkeypatch.setattr(Replica, "learn_floor", lambda *_: None)  # Or A would know better than to stand.
     step, polls = Lockstep(), Poll | Report
     old = send_away(step)
     early = {name: step.replicas[name]._report("A") for name in "BC"}

@@ -4,9 +4,10 @@ import pytest
 import seat_model
 from journal_world import EMPTY, SEED, Node, World
 from test_journal_simulation import STORM_MILLISECONDS, plant
+from test_late_away_marks import Lockstep, leads
 
 from hedgerow.cluster.journal.consensus import election, replica
-from hedgerow.cluster.journal.consensus.messages import Report, Seat
+from hedgerow.cluster.journal.consensus.messages import Poll, Report, Seat, Vote, VoteRequest
 
 MUTATIONS = {
     "a voter stays one": (
@@ -15,11 +16,6 @@ MUTATIONS = {
         "return self._seat is not None",
     ),
     "a candidate believes a voter": (election, " and r.seats[name] == seats[name]", ""),
-    "a voter learns no seat with its vote": (
-        replica,
-        "self._follow(sender, request.term, request.seats)",
-        "self._follow(sender, request.term, self.standing.seats)",
-    ),
 }
 
 
@@ -114,6 +110,23 @@ def test_a_candidate_learns_from_any_report_that_a_voter_has_lost_its_seat(has_r
             zone, Report(old[zone].life, max(seats.values()).term, SEED, "ours", True, True, True, seats, 0)
         )
     assert attempt.could_win() != has_rule
+
+
+@pytest.mark.parametrize("has_rule", [True, False])
+def test_those_who_only_voted_for_a_successors_seat_do_not_elect_its_forerunner(has_rule, monkeypatch):
+    """Too few storms come to this."""
+    if not has_rule:
+        plant(monkeypatch, replica, "request.term, request.seats)", "request.term, self.standing.seats)")
+    step = Lockstep()
+    assert step.drive("A", "BCDE", leads)
+    forerunner = step.replicas["E"]
+    step.restart_only(E=step.disks["E"])
+    step.lose_leader("ABCD")
+    assert step.drive("A", "BCE", lambda it: it.leadership, Poll | Report | VoteRequest | Vote)
+    assert step.drive("A", "E", lambda _: step.replicas["E"].is_voter)
+    step.replicas["E"] = forerunner
+    step.lose_leader("BCE")
+    assert step.drive("E", "BC", leads) != has_rule
 
 
 def test_no_state_of_the_model_is_wrong():

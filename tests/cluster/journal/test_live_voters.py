@@ -1,12 +1,17 @@
 """Real members follow the map's wish, and keep the voters in their files."""
 
+import asyncio
 import signal
 from functools import partial
 
+import pytest
 from refs_rig import answered, eventually, with_rig
 
 from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.record import Machine
 from hedgerow.cluster.node.map_copies import connect, saved_map
+from hedgerow.cluster.node.operator import recover
+from hedgerow.cluster.settings import config, ports, seeds
 
 
 async def hand_a_over_to_d(rig):
@@ -61,3 +66,53 @@ async def test_founders_that_all_have_old_disks_give_way_to_a_later_voter(rig):
     rig.start("a")
     await rig.serve("bcd")
     await rig.check("bcd")
+
+
+@pytest.mark.parametrize(
+    "sign, words", [("the note", "the voters have changed"), ("the file", "from before b was added")]
+)
+@with_rig("a")
+async def test_a_lone_founder_on_its_old_disk_waits_for_the_machines_that_were_added(rig, sign, words):
+    await rig.serve()
+    peers, rig.refs = connect(rig.cluster, rig.cluster.node("a"))
+    rig.push_async_callback(peers.close)
+    await answered(peers.live.source.establish, peers.live.map)
+    await rig.write(5)
+    await eventually(lambda: asyncio.to_thread(saved_map, rig.cluster.node("a")))
+    await rig.save_live_disk("a")
+    old_file, note = rig.file.read_text(), rig.secrets.folder / "voters-term"
+    new = [
+        Machine(f"{name}+0000000a", name, "127.0.0.1", port, "")
+        for name, port in zip("bc", ports.reserve(rig.folder, 2), strict=True)
+    ]
+    await answered(peers.live.change, lambda it: it if it.named("b") else changes.reshaped(it, new))
+    entries = {
+        it.id: {"name": it.name, "host": it.host, "port": it.port, "data": it.name, "serial": "0000000a"}
+        for it in new
+    }
+    seeds.rewrite(rig.file, {"a": {}, **entries})
+    rig.cluster, new_file = config.load(rig.file), rig.file.read_text()
+    await rig.serve("abc")
+
+    async def has_grown():
+        return len((await answered(peers.live.fresh)).voters) == 3 and note.exists()
+
+    async def start_alone():
+        rig.kill("abc")
+        rig.restore_disk("a")
+        rig.file.write_text(old_file) if sign == "the note" else note.unlink(missing_ok=True)
+        (rig.folder / "a.log").unlink()
+        rig.start("a")
+        await rig.logs("a", words)  # After it has waited for two seconds.
+        assert (await rig.member("a")).state == "waiting"
+
+    await eventually(has_grown)
+    await rig.write(5)
+    await start_alone()
+    rig.file.write_text(new_file)
+    await rig.serve("abc")
+    await rig.check("abc")
+
+    await start_alone()
+    await recover(config.load(rig.file), [], salvage=True)
+    await rig.serve("a")

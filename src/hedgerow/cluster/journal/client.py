@@ -288,7 +288,7 @@ async def recover(cluster: Cluster, peers: Peers, without: Collection[str], salv
     With `salvage` it takes the best journal even if the sound ones are a minority.
     """
     present = [node for node in peers.live.voters() if node.name not in without]
-    absent = frozenset(node.id for node in peers.live.voters() if node not in present)
+    absent = frozenset(node.id for node in peers.live.nodes.values() if node.name in without)
     statuses = await asyncio.gather(*(ask_status(peers, node) for node in present))
     if salvage and len(stores := {status.store for status in statuses} - {""}) > 1:
         raise InvalidInput(

@@ -2,7 +2,6 @@
 
 from time import monotonic
 
-from hedgerow.cluster.journal.consensus.chain import Position
 from hedgerow.cluster.journal.consensus.key_map import Row
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.steps import Goal
@@ -27,15 +26,16 @@ class Membership:
 
     def tick(self) -> None:
         member, replica = self._member, self._member.replica
-        if (
-            term := self._live.map.voters_term
-        ):  # Nodes pass the map on to each other, so it outlasts an old disk.
-            replica.floor = Position(term, 0, b"")
         if (row := member.table.get(MAP)) != self._row:
             self._row, self._map = row, Map.decode(row[0]) if row else None
-            replica.goal = _goal(self._map) if self._map else Goal()
         self._note_the_ready()
-        if member.is_serving and row and self._map:
+        if not (row and self._map):
+            return
+        # After a salvage the journal's map may be old. The nodes put theirs back only while its version is greater.
+        known = self._live.map
+        is_old = known.origin == self._map.origin and known.version > self._map.version
+        replica.goal = _goal(known if is_old else self._map)
+        if member.is_serving and not is_old:
             since, voters = replica.chain.change_at(member.applied)
             if set(voters) != set(self._map.voters):
                 told = with_voters(self._map, voters, since.term)

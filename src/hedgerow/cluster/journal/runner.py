@@ -19,6 +19,7 @@ from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Letter, Me
 from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.cluster.journal.departures import has_ended
 from hedgerow.cluster.journal.disk import Disk
+from hedgerow.cluster.journal.hindsight import Hindsight
 from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.membership import Membership
 from hedgerow.cluster.journal.protocol import LETTER, STATUS, State, Status, folder_of
@@ -35,8 +36,6 @@ KEPT_BYTES = 32 << 20
 _SECOND_TICKS = 10
 _CALM_SECONDS = 5.0
 """A leader does not resign for starvation sooner than this after an election."""
-_LISTENING_TICKS = 10
-"""A member that starts may have a disk from before the cluster grew. The later voters get this long to reach it."""
 
 _LETTER = msgpack.Decoder(tuple[Sender, Message])
 
@@ -55,8 +54,7 @@ class Runner:
             secrets.randbits(62) + 1, saved.standing.is_sound and saved.chain.tail[:2] == (0, 0)
         )
         self.member = Member(me.id, peers.live.map.voters, self._life.id, saved, self._witness.read())
-        if saved.chain.tail.term > 0:
-            self.member.replica.listening_ticks = _LISTENING_TICKS
+        self._hindsight = Hindsight(cluster, self.member, peers.live)
         self.membership = Membership(self.member, peers.live)
         if self._files.damage:
             logger.warning("this journal counts for nothing until it has caught up: %s", self._files.damage)
@@ -77,7 +75,8 @@ class Runner:
     async def run(self) -> None:
         """Raises if a write fails, or if files that could not be read can be now."""
         reread = [rereading.watch(folder_of(self._me), self._files)] if self._is_unreadable else []
-        await asyncio.gather(self._disk.failure, self._tick_forever(), self._watch_starvation(), *reread)
+        jobs = self._tick_forever(), self._watch_starvation(), self._hindsight.keep_note(), *reread
+        await asyncio.gather(self._disk.failure, *jobs)
 
     def wake(self) -> None:
         """Take a turn once all that has arrived has been passed in."""
@@ -131,7 +130,9 @@ class Runner:
 
     def _waiting_for(self) -> str | None:
         election = self.member.replica.election
-        return election.waiting_for() if election and self._state() == "waiting" else None
+        if not election or self._state() != "waiting":
+            return None
+        return (election.could_win() and self._hindsight.waiting_for()) or election.waiting_for()
 
     def _suspect(self, node: Node, role: Role) -> None:
         if role == "journal" and node.id == self.member.replica.leader != self._me.id:
@@ -189,6 +190,7 @@ class Runner:
                 if leader and leader != self._me and self._peers.is_suspect(leader, "journal"):
                     replica.lose_leader()
                 replica.handicap = self._handicap()
+                self._hindsight.tick()
                 self.membership.tick()
                 self.member.tick()
                 self._turn()

@@ -171,7 +171,7 @@ class Election:
 
     def _needed(self) -> list[str]:
         skipped = self.order.absent | self._away()
-        if len(self._voters) - len(skipped) < self._majority:
+        if len(set(self._voters) - skipped) < self._majority:
             skipped = self.order.absent
         return [name for name in self._voters if name not in skipped]
 

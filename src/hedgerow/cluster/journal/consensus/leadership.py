@@ -22,6 +22,7 @@ _WINDOW_BYTES = 3 << 20
 AWAY_TICKS = 300
 """A silent member keeps its seat this long. Until then, it makes a majority from the moment that it is back."""
 _READY_TICKS = 3
+_DEAF_TICKS = 2
 SPARE_PROMPT = 1
 """How many voters beyond a majority get each batch at once. The rest get them at each tick."""
 
@@ -151,6 +152,7 @@ class Leadership:
         """At most one `Append` for each member."""
         chain = self._chain
         letters: list[Letter] = []
+        is_deaf = self.silence() >= _DEAF_TICKS
         for name, progress in (self._others | self._learners).items():
             if missed := progress.stranded:
                 progress.stranded = None
@@ -163,7 +165,9 @@ class Leadership:
             end = chain.tail if name in self._others else chain.committed
             batches = chain.between(after, end, _APPEND_BYTES) if self._has_room(progress) else []
             if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
-                append = Append(self.term, after, tuple(batches), chain.committed, round_, self._seats)
+                append = Append(
+                    self.term, after, tuple(batches), chain.committed, round_, self._seats, is_deaf
+                )
                 letters.append((name, append))
                 progress.is_due, progress.round_sent = False, round_
                 if batches:

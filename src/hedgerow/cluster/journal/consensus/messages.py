@@ -99,6 +99,8 @@ class Append(_Message, frozen=True):
     round: int
     """Goes up when reads wait to hear that the sender still leads."""
     seats: Seats
+    is_deaf: bool = False
+    """Whether the sender has stopped hearing a majority. Its followers then count the time as silence."""
 
 
 class Ack(_Message, frozen=True):

@@ -249,6 +249,10 @@ class Replica:
         self._witness = self._witness.after(synced, self._seat, self.standing.store)
         return self._witness
 
+    def learn_floor(self, committed: Position) -> None:
+        """Only a member without its seat may have an old disk."""
+        self.floor = BLANK if self.is_voter else max(self.floor, committed)
+
     def learn_store(self, store: str) -> None:
         is_sound = self.standing.is_sound and not are_foreign(store, self.standing.store)
         self.standing = replace(self.standing, store=store, is_sound=is_sound)
@@ -267,8 +271,9 @@ class Replica:
     # Following
 
     def _on_append(self, sender: str, append: Append) -> None:
-        if not self._follow(sender, append.term, append.seats):
+        if not self._follow(sender, append.term, append.seats, append.is_deaf):
             return
+        self.learn_floor(append.committed)
         chain = self.chain
         if append.after not in chain:
             self._letters.append((sender, Missed(append.term, self._life, chain.tail, chain.committed)))
@@ -294,7 +299,7 @@ class Replica:
             return
         self._match(snapshot.position, False)
 
-    def _follow(self, sender: str, term: int, seats: Seats) -> bool:
+    def _follow(self, sender: str, term: int, seats: Seats, is_deaf: bool = False) -> bool:
         if term < self.standing.promise:
             self._acknowledge(sender)
             return False
@@ -302,6 +307,8 @@ class Replica:
             self._promise(term, seats)
         elif seats != self.standing.seats:  # It had promised the term to a rival.
             self.standing = replace(self.standing, seats=seats)
+        if is_deaf and self.leader == sender:
+            return True
         if self.leader != sender or self.election:
             self._stand_down()
             self.leader, self._voting_ticks = sender, ELECTION_TIMEOUT_TICKS
@@ -320,7 +327,7 @@ class Replica:
         if synced.term != self.standing.promise:
             return
         self._stored = max(self._stored or BLANK, synced.position)
-        if synced.is_welcome and not self.is_voter:
+        if synced.is_welcome:
             self._seat, self._order_ticks = self.known_seat(self.me), 0
         if self.leadership:
             self.leadership.on_ack(self.me, self._ack())
@@ -389,6 +396,8 @@ class Replica:
             self._letters.append((sender, Poll()))
 
     def _on_report(self, sender: str, report: Report) -> None:
+        if report.store == self.standing.store:
+            self.learn_floor(report.committed)
         if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
             self.lose_leader()
         if self.election:
@@ -431,7 +440,8 @@ class Replica:
             # A later term has been won. Those who still follow us would keep its members from a quorum.
             return self._stand_down()
         election.compare(self.standing.store, self.floor)
-        if election.term or (self.listening_ticks > 0 and not self.is_voter) or not election.could_win():
+        is_listening = self.listening_ticks > 0 and not (self.is_voter or election.order.salvage)
+        if election.term or is_listening or not election.could_win():
             return
         # A sitting leader serves until it asks for votes. The more it can ask, the less one slow disk matters.
         if (election.ticks or election.are_all_free()) if self.reign else election.is_its_turn(self.leader):
@@ -439,7 +449,7 @@ class Replica:
 
     def _open_voting(self, election: Election) -> None:
         leap = _SALVAGE_LEAP if election.order.salvage else 1
-        election.term, election.ticks = election.highest_promise() + leap, 0
+        election.term, election.ticks = max(election.highest_promise(), self.floor.term) + leap, 0
         self._send_the_rest()
         self.leadership, self.leader = None, self.me
         self._promise(election.term, election.seats())
