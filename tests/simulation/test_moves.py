@@ -84,6 +84,19 @@ async def replace_a_minority(storm, world):
         await asyncio.sleep(storm.random.uniform(0, 15))
 
 
+async def replace_in_turn(storm, world):
+    for old in "ab":
+        await storm.destroy(old)
+        world.replace(old, old + "2")
+        await storm.until(world.has_moved)
+
+
+async def turn_back(storm, world):
+    for is_dead in True, False, True, False:
+        world.change(changes.marked, "a", is_dead=is_dead)
+        await asyncio.sleep(storm.random.uniform(0, 4))
+
+
 async def do_without(storm, world):
     await storm.destroy("a")
     world.change(changes.marked, "a", is_dead=True)
@@ -108,6 +121,8 @@ STORIES = {
     "shrink": ("a b c d e f g", True, shrink),
     "renew": ("a b c", True, renew),
     "replace": (FIVE, True, replace_a_minority),
+    "replace in turn": (FIVE, True, replace_in_turn),
+    "turn back": (FIVE, True, turn_back),
     "dead": (FIVE, True, do_without),
     "zones": ("a1 a2 b c d1 d2 e", True, change_zones),
 }

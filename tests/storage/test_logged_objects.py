@@ -6,7 +6,9 @@ import multiprocessing
 import os
 import random
 import signal
+import sys
 import threading
+from contextlib import suppress
 
 import pytest
 
@@ -348,3 +350,47 @@ def test_a_record_that_is_being_erased_is_absent_and_not_damaged(tmp_path, monke
     finally:
         may_end.set()
         erasing.join()
+
+
+def thinned(path):
+    """A log that has kept every third of its small records, and those."""
+    stored = store(objects := LoggedObjects(path), *noise(1500, 900))
+    kept = dict(list(stored.items())[::3])
+    objects.remove(list(stored.keys() - kept.keys()))
+    return objects, kept
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_gathering_frees_the_blocks_between_small_records(tmp_path, log):
+    objects, kept = thinned(tmp_path)
+    reader = LoggedObjects(tmp_path)
+
+    async def read_starts():
+        for name, data in kept.items():
+            assert await reader.get(name, Span(0, 9, lambda got, data=data: got == data[:9])) == data[:9]
+
+    asyncio.run(read_starts())
+    objects.gather(1)
+    assert log.stat().st_blocks * 512 < 1.05 * len(kept) * (900 + FRAME_BYTES)
+    size = log.stat().st_size
+    objects.gather(1)
+    assert log.stat().st_size == size
+    asyncio.run(read_starts())
+    log.with_name("index").unlink()
+    for each in objects, reader, LoggedObjects(tmp_path):
+        assert served(each, kept) == set(each.list_names(1)) == set(kept)
+
+
+@pytest.mark.parametrize("step", ["_append_now", "_punch", "_save"])
+def test_gathering_that_fails_loses_nothing(tmp_path, monkeypatch, step):
+    objects, kept = thinned(tmp_path)
+    append = objects._append_now
+    with monkeypatch.context() as patch, suppress(SystemExit):
+        if step == "_append_now":
+            patch.setattr(objects, step, lambda it: append({key: data[::-1] for key, data in it.items()}))
+        else:
+            patch.setattr(
+                records.LogFile if step == "_punch" else listing.Listing, step, lambda *_: sys.exit()
+            )
+        objects.gather(1)
+    assert served(LoggedObjects(tmp_path), kept) == set(kept)

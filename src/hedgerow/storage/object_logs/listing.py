@@ -39,6 +39,12 @@ LOCK_SECONDS = 10
 
 _ENTRIES_A_FIND = 400
 """One `find` takes about as long as sifting this many entries."""
+_MOST_DISK_RATIO = 1.04
+_LEAST_WASTE_BYTES = 8 << 10
+_SHORT_RUN_BYTES = 128 << 10
+"""A run wastes about one block, at its ends."""
+_GATHERED_BYTES = 32 << 20
+"""They are copied in memory, while deletions wait."""
 _INDEX = "index"
 _DRAFT = "index.new"
 _EDITION = 1
@@ -167,10 +173,25 @@ class Listing:
             if self.log.is_linked() and not self.view.has_blind_spot:
                 synced.write(self._folder, self.log.size)
 
-    def erase(self, digests: Collection[bytes]) -> None:
-        """Call it while `changing`. If it is cut short, the index may still list what is gone."""
+    def scattered(self) -> list[Record]:
+        """The first records in short runs between holes, if the log takes much more disk than its records need."""
+        entries = np.frombuffer(self._entries(), _ENTRIES)
+        entries = entries[np.argsort(entries["offset"] & _OFFSET_MASK)]
+        starts, sizes = entries["offset"] & _OFFSET_MASK, entries["length"] + HEADER_BYTES + SEAL_BYTES
+        if self.log.status.st_blocks * 512 <= _MOST_DISK_RATIO * sizes.sum() + _LEAST_WASTE_BYTES:
+            return []
+        runs = np.cumsum(starts != np.roll(starts + sizes, 1))
+        is_short = np.bincount(runs, sizes)[runs] < _SHORT_RUN_BYTES
+        return list(map(_record, entries[is_short][np.cumsum(sizes[is_short]) <= _GATHERED_BYTES].tolist()))
+
+    def erase(self, digests: Collection[bytes], before: int = _OFFSET_MASK) -> None:
+        """Their records `before` this offset. Call it while `changing`.
+
+        If it is cut short, the index may still list what is gone.
+        """
         entries = np.frombuffer(self._entries(), _ENTRIES)
         doomed = np.array([_record(entry).digest in digests for entry in entries.tolist()], np.bool_)
+        doomed &= (entries["offset"] & _OFFSET_MASK) < before
         if doomed.all():
             with self.log.at_rest() as at_rest:
                 if at_rest and not self._unsettled and not self.view.has_blind_spot:

@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
-from itertools import groupby
+from itertools import chain, groupby
 from pathlib import Path
 from time import monotonic
 from typing import NamedTuple, TypeAlias, TypeVar
@@ -459,6 +459,28 @@ class LoggedObjects(FolderObjects):
         for epoch in set(map(epoch_of, names)):
             with suppress(OSError):  # A full disk must still be able to delete.
                 self.changes.note(epoch)
+
+    def gather(self, epoch: int) -> None:
+        """Free the blocks that small records share with erased ones: append them again, read back, and erase."""
+
+        def read(listing: Listing) -> tuple[int, dict[str, bytes]]:
+            log, prefix = listing.log, epoch_prefix(epoch)
+            found = ((prefix + it.digest.hex(), log.read_object(it)) for it in listing.scattered())
+            return log.size, {key: bytes(data) for key, data in found if data and is_sound(key, data)}
+
+        def erase(listing: Listing, end: int, digests: set[bytes]) -> None:
+            found = chain(*listing.find_many(digests).values())
+            new = [it for it in found if end <= it.offset < listing.view.position.offset]
+            listing.log.settle(new)
+            listing.erase({it.digest for it in new if listing.log.is_intact(it)}, before=end)
+
+        with suppress(OSError), changing(self.epoch_folder(epoch)):
+            end, objects = self._with_log(epoch, read) or (0, {})
+            if objects:
+                self._append_now(objects)
+                work = partial(erase, end=end, digests=set(map(hash_of, objects)))
+                self._with_log(epoch, work, flags=os.O_RDWR)
+        self._views.pop(epoch, None)
 
     def _with_log(
         self, epoch: int, work: Callable[[Listing], T], waits: bool = True, flags: int = os.O_RDONLY

@@ -254,6 +254,9 @@ class Catalog:
             self._disk.objects.remove(keys)
             for key in set(keys).intersection(self._disk.wanted()):
                 self._disk.stop_wanting(key)
+            for epoch in sorted(set(map(epoch_of, keys))):
+                if not self._file.epoch(epoch).misplaced:
+                    self._disk.objects.gather(epoch)
 
     def _recount(self) -> None:
         epochs = self._file.epochs(f"number < {self.summary.uncounted_before}", RECOUNTED_AT_ONCE)
