@@ -31,7 +31,7 @@ Three things differ from [the plan](coding-plan.md).
 
 After these fixes, 245 of 246 storms passed. In the other (`replace`, seed 18), one fragment of garbage held up the move, since the two dead machines might have had the rest.
 A third machine had restarted beside them, and nothing tells that from two that are cut off and one old disk. So only an operator's word can end the wait.
-`replace` is that word, since it is refused for a running machine, and a silent replaced machine now counts as empty. `retire` is not: passing on silence alone would lose data to one lost disk and a partition.
+To replace or retire a machine that is down is that word, and the map records it. [Silence alone is not](bugs/a_retiring_machine_was_taken_for_empty.md).
 
 ## Figures
 

@@ -10,6 +10,7 @@ from test_hung_reads import delay
 from test_restarts import NO_SCRUB, restart, with_and_without
 
 from hedgerow.cluster.map import changes, coverage
+from hedgerow.cluster.map.first import machine_of
 from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
@@ -194,7 +195,7 @@ def test_what_the_collector_deletes_during_a_move_does_not_come_back():
 
 
 @with_and_without(following, "GONE_SECONDS", 1e4)
-@pytest.mark.parametrize("layout", ["a b c", FIVE])
+@pytest.mark.parametrize("layout", ["a b c", "a a3 b c", FIVE])
 def test_a_dead_machine_is_made_good_though_all_the_others_have_restarted(layout, faults, outcome):
     async def story(world):
         storm = await filled(world)
@@ -204,8 +205,12 @@ def test_a_dead_machine_is_made_good_though_all_the_others_have_restarted(layout
             machine.start()
         if layout == FIVE:
             world.change(changes.marked, "a", is_dead=True)
-        else:
+        elif layout == "a b c":
             world.replace("a", "a2")
+        else:
+            world.retire("a")
+            await asyncio.sleep(10)
+            world.change(changes.given_up, ["a"])
         await storm.until(world.has_moved, 40)
         storm.harmed.clear()
         storm.check()
@@ -364,3 +369,22 @@ def test_what_a_node_could_not_rebuild_counts_as_missing_as_soon_as_it_is_whole(
         (Maker, "make", lambda *_: asyncio.sleep(0, {})),
     ]
     simulate(0, FIVE, story, SMALL_PIECES + faults, is_coded=True)
+
+
+def test_a_machine_that_was_retired_alive_is_not_taken_for_empty_when_it_is_cut_off():
+    async def story(world):
+        storm, (a, b, c) = await filled(world, 0), world.machines.values()
+        await c.crash()
+        await storm.put(a)
+        [(name, data)], d = storm.acknowledged.items(), world.make_machine("d")
+        world.change(changes.reshaped, [machine_of(d.node)], ["a"])
+        a.cut_until = world.loop.now + 60
+        storm.bring_down(b, "empty", 0)
+        await asyncio.sleep(0.1)
+        for machine in c, d:
+            machine.start()
+        await world.until(world.has_moved)
+        await asyncio.sleep(2 * world.map_lag + 0.1)
+        assert await d.objects.get(name) == data
+
+    simulate(0, "a b c", story)

@@ -89,6 +89,10 @@ class Machines:
         if full := overfilled(after, {node.id: room for node, room in rooms if room}):
             raise InvalidInput(f"there is no room for the data on {', '.join(full)}. Add machines first")
         await self._record(retire)
+        map, silent = self._live.map, await self._silent()
+        if dead := silent & {it.id for it in map.machines if it.name in names and it.state == "retiring"}:
+            require_safe(map, map, silent)
+            await self._record(lambda map: changes.given_up(map, dead))
         await self._finish()
 
     async def replace(self, name: str, host: str | None) -> None:
@@ -194,13 +198,13 @@ class Machines:
     async def _require_safe(self, after: Map) -> None:
         """Refuse to give up silent machines that may hold the only copies, or that the quorum needs."""
         before = self._live.map
-        if after.layout.since == before.layout.since:
-            return
+        if after.layout.since != before.layout.since:
+            require_safe(before, after, await self._silent())
+
+    async def _silent(self) -> set[str]:
         nodes = list(self._live.nodes.values())
         answers = await asyncio.gather(*(self._survey.is_up(node) for node in nodes))
-        require_safe(
-            before, after, {node.id for node, is_up in zip(nodes, answers, strict=True) if not is_up}
-        )
+        return {node.id for node, is_up in zip(nodes, answers, strict=True) if not is_up}
 
     async def _record(self, change: Callable[[Map], Map], new: Sequence[Machine] = ()) -> None:
         Secrets(self._local.cluster.secrets).certify(it.host for it in new)

@@ -112,14 +112,20 @@ def replaced(map: Map, id: str, new: Machine) -> Map:
     """Begin a move in which the new machine takes the old one's zone and positions. It may take its name too."""
     if (old := _machine(map, id)).state not in ("active", "dead"):
         raise InvalidInput(f"{old.name} is {old.state}, and has no place that another could take")
-    if old.name == new.name:
-        map = _with_machine(map, replace(old, name=id + REPLACED))
+    name = id + REPLACED if old.name == new.name else old.name
+    map = _with_machine(map, replace(old, name=name, is_given_up=True))
     new = replace(new, zone=old.zone, storage=old.storage, succeeds=id, is_for_journal=old.is_for_journal)
     machines = _with_machines(map, [new], {id: "retiring"})
     if id not in map.layout.machines:
         return _moving(map, machines, map.layout.f, map.layout.k)
     ids = tuple(new.id if each == id else each for each in map.layout.machines)
     return _with_layout(map, machines, replace(map.layout, since=map.version + 1, machines=ids))
+
+
+def given_up(map: Map, ids: Collection[str]) -> Map:
+    """Wait no more for these retiring machines. Only an operator can tell one that is dead from one that is cut off."""
+    machines = tuple(replace(it, is_given_up=True) if it.id in ids else it for it in map.machines)
+    return map if machines == map.machines else _next(map, machines=machines)
 
 
 def moved(map: Map, id: str, host: str, port: int) -> Map:

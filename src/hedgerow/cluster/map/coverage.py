@@ -28,7 +28,7 @@ class Coverage(NamedTuple):
     covered     It is as safe as a put must make it: the last layout's machines alone survive that layout's f.
     readable    It is not, but it decodes.
     absent      It was never acknowledged, or was deleted. A torn put may have left a few fragments.
-    lost        It does not decode, and no machine can have more of it, but silent ones that an operator has replaced.
+    lost        It does not decode, and no machine can have more of it, but silent ones that an operator has given up.
     unknown     It does not decode from those that answered. That is `Unavailable`.
     """
     spare_failures: int = -1
@@ -54,7 +54,7 @@ def coverage(map: Map, epoch: int, reports: Mapping[str, Report]) -> Coverage:
         len({zones[id] for id in it.machines if id not in denying}) <= it.f for it in map.layouts_of(epoch)
     ):
         return Coverage("absent")
-    given_up = {it.succeeds for it in map.machines if it.id in zones} - reports.keys()
+    given_up = {it.id for it in map.machines if it.is_given_up} - reports.keys()
     return Coverage("lost" if whole == zones.keys() - given_up else "unknown")
 
 

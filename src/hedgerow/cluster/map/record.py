@@ -38,6 +38,8 @@ class Machine(msgspec.Struct, frozen=True):
     """The id of the machine whose place it takes, if any."""
     is_for_journal: bool = False
     """Whether it was set apart to vote for its zone."""
+    is_given_up: bool = False
+    """Whether an operator retired or replaced it while it was down. For as long as it is silent, it counts as empty."""
 
     @property
     def stays(self) -> bool:

@@ -44,7 +44,7 @@ LATE_SECONDS = 3 * BACKLOG_SECONDS
 STALLED_SECONDS = 4
 """A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
 GONE_SECONDS = 20
-"""A machine that the map calls dead or retiring is gone once it has been silent for this long."""
+"""A machine that the map calls dead or given up is gone once it has been silent for this long."""
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 CATCH_UP_POLLS_A_SECOND = 40
@@ -174,9 +174,12 @@ class Follower:
         Machines that are gone count as empty, as far as the promise covers their loss. Otherwise those that restart
         beside one would never be whole, and it could never be moved from. Only an operator can give up all f.
         """
-        states = {it.id: it.state for it in self._map.machines}
-        gone = [it.node.id for it in self.sources if it.is_long_silent()]
-        dead, retiring = ({id for id in gone if states[id] == state} for state in ("dead", "retiring"))
+        silent = {it.node.id for it in self.sources if it.is_long_silent()}
+        gone = [it for it in self._peers.live.map.machines if it.id in silent]
+        dead, given_up = (
+            {it.id for it in gone if it.state == "dead"},
+            {it.id for it in gone if it.is_given_up},
+        )
 
         def is_enough_in(layout: Layout) -> bool:
             def without(*ids: Collection[str]) -> int:
@@ -184,8 +187,8 @@ class Follower:
 
             return (
                 without(whole) < layout.f
-                or (without(heard) < layout.f and not without(heard, retiring, dead))
-                or (without(heard) <= layout.f and not without(heard, retiring))
+                or (without(heard) < layout.f and not without(heard, given_up, dead))
+                or (without(heard) <= layout.f and not without(heard, given_up))
             )
 
         return all(map(is_enough_in, self._layouts()))
