@@ -77,9 +77,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
 | [answers-about-a-time](answers-about-a-time.md) | A time is answered only behind a later head or a seal. | Stands |
 | [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
-| [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | Stands |
+| [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | In part: seats now go by machine. |
 | [cut-links](cut-links.md) | A node that is cut off declines work, and callers avoid one that failed. The leader stays. | Stands |
-| [changing-machines](changing-machines.md) | A node refuses a cluster file that would lose data. | Stands |
+| [changing-machines](changing-machines.md) | Commands change one map in the journal, and a machine gets its share only once it runs. | Stands |
 | [changing-voters](changing-voters.md) | A term's opening batch adds or removes one voter. | Stands |
 | [batches-in-bulk](batches-in-bulk.md) | Only the quickest majority, and one more, get each batch at once. | Stands |
 
@@ -92,7 +92,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [audio-by-hash](audio-by-hash.md) | Large payloads lie apart, in parts that claim their hashes. | Stands. An import now [verifies the parts that it names](bugs/import_names_lost_audio.md). |
 | [writing-audio](writing-audio.md) | Parts go past the page cache, and give way to small writes. | Stands |
 | [chosen-copies](chosen-copies.md) | Writers choose machines by trying several names. | Stands |
-| [three-copies](three-copies.md) | Five zones keep three copies, with spares. | In part: from seven zones, [a majority have copies](bugs/three_machines_of_seven_lose_acknowledged_data.md). |
+| [three-copies](three-copies.md) | Five zones keep three copies, with spares. | In part: from five zones, objects are [coded](coded-objects.md). |
 | [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
 | [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | In part: the catalog now outlasts a start. Repair works in batches, and covers spares. |
 | [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | In part: the catalog now outlasts a start. |
@@ -101,18 +101,18 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | In part: generations have replaced the lock. |
 | [a-generation-for-each-turn](a-generation-for-each-turn.md) | Each host's turn has its own copy of a folder's refs, and one rename passes it on. | Stands |
 | [marks-for-pins](marks-for-pins.md) | A folder is stamped before a pin, a branch or a delete is acknowledged. | Stands |
-| [erasure-codec](erasure-codec.md) | The erasure code is ISA-L's Cauchy code, from pyeclib's wheel. | Built, and not yet used |
-| [fragments](fragments.md) | Fragments are contiguous pieces, with one size for nearly full parts. | Built, and not yet used |
-| [cluster-map](cluster-map.md) | Rows are stored, and one function says whether an object is covered. | Built, and not yet used |
-| [coding-plan](coding-plan.md) | What remains for the map, the mover and coded objects. | Plan |
+| [erasure-codec](erasure-codec.md) | The erasure code is ISA-L's Cauchy code, from pyeclib's wheel. | Stands |
+| [fragments](fragments.md) | Fragments are contiguous pieces, with one size for nearly full parts. | Stands |
+| [cluster-map](cluster-map.md) | Rows are stored, and one function says whether an object is covered. | Stands |
+| [coding-plan](coding-plan.md) | How the map, the mover and coded objects were divided. | Record |
 | [a-folder-without-sqlites-locks](a-folder-without-sqlites-locks.md) | A folder's safety rests on locks of descriptors, and on copies that end where the WAL's index says. | Stands |
 | [archive-by-reading-back](archive-by-reading-back.md) | Only what has been shown decides a deletion or a refusal. | Stands |
 | [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
-| [collections-that-fell-behind](collections-that-fell-behind.md) | A full collection remembers its survivors. | Stands |
+| [collections-that-fell-behind](collections-that-fell-behind.md) | A full collection remembers its survivors. | Replaced by counting-links |
 | [parked-refs](parked-refs.md) | Idle refs move to sorted tables. | Stands. It now spares the journal's memory. |
 | [incarnations](incarnations.md) | Work lands only in the store that it was prepared for, and files that are not ours are left alone. | Stands |
 | [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands. Objects now come in batches. |
-| [backups-of-small-objects](backups-of-small-objects.md) | A backup asks for many objects at once, and syncs once. | Stands |
+| [backups-of-small-objects](backups-of-small-objects.md) | A backup asks for many objects at once, and syncs once. | In part: it now joins small objects. |
 | [coded-objects](coded-objects.md) | Objects are coded as they are written, and a copy is the case k = 1. | Stands |
 | [one-mover](one-mover.md) | A machine takes what it lacks, and one mover gives what is misplaced. | Stands |
 | [counting-links](counting-links.md) | A full collection counts links. | Stands |

@@ -81,7 +81,7 @@ def test_an_aimed_flip_changes_what_a_hot_key_resolves_to(tmp_path, member, keys
         """With no regard to checksums: the revision at which each batch ends, and the hot key's values."""
         content, ends, values = path.read_bytes(), [], []
         for start, end in spans:
-            for _, (_, revision, _), body in msgspec.msgpack.decode(content[start:end])[2]:
+            for _, (_, revision, _), body, *_ in msgspec.msgpack.decode(content[start:end])[2]:
                 ends.append(revision)
                 for changes in msgspec.msgpack.decode(body) if body else ():
                     values += [value for key, value in changes.items() if re.fullmatch(keys, key.encode())]

@@ -71,7 +71,8 @@ class Caller:
 
     async def _post(self, name: str, body: bytes | memoryview) -> bytes | None:
         if not self._connection or self._connection.transport.is_closing():
-            self._connection = await asyncio.wait_for(self._dial(), SILENCE_SECONDS)
+            async with asyncio.timeout(SILENCE_SECONDS):
+                self._connection = await self._dial()
         loop, connection = asyncio.get_running_loop(), self._connection
         connection.answer = loop.create_future()
         head = f"POST {wire.PATH}{name} HTTP/1.1\r\n{self._headers}\r\nContent-Length: {len(body)}\r\n\r\n"

@@ -10,9 +10,9 @@ from blake3 import blake3
 from hedgerow.api.outcomes import Outcome, RefKind
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment
+from hedgerow.storage.refs import STORE as STORE
 from hedgerow.storage.refs import Entry
 
-STORE = "store"
 ROLE = "role"
 """Absent from a store in service. Otherwise its first word is one of the next three."""
 BACKUP, UNFINISHED, RESTORING = b"backup", b"unfinished", b"restoring"

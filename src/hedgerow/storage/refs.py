@@ -9,6 +9,8 @@ from hedgerow.errors import Unavailable
 BULK_KEYS = 1000
 """A call may have any number of keys. Bulk work sends this many at a time, so that other calls do not wait long."""
 
+STORE = "store"
+"""The key whose record says which store the refs are of."""
 REIGN = "reign"
 """A key that is never written. A `get` that includes it is quicker, since a leader need not prove that it still leads.
 

@@ -98,7 +98,7 @@ def lab(tmp_path, monkeypatch):
         monkeypatch.setattr(transfers, "_LEFT_FREE_BYTES", 0)
         for name in "Survey", "ClusterCoordinator", "Loads":
             monkeypatch.setattr(server, name, lambda *_: None)
-        cluster = SimpleNamespace(secrets=tmp_path / "secrets", nodes=[])
+        cluster = SimpleNamespace(secrets=tmp_path / "secrets", nodes=[], tls=False)
         me, reach = SimpleNamespace(name="node", data=str(tmp_path)), SimpleNamespace(is_lost=bool)
         front = server.Front(cluster, me, server.Peers(cluster, me), reach)
         front.engine, front._tokens = object(), SimpleNamespace(caller=caller)

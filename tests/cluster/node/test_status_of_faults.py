@@ -15,7 +15,7 @@ from hedgerow.cli import main
 from hedgerow.cli.status import _echo_cluster, _state
 from hedgerow.cluster.node.status import NodeReport
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.fetching import is_full
+from hedgerow.cluster.replicas.repair.fetching import is_full
 from hedgerow.cluster.settings import config
 from hedgerow.format.payloads import PART_BYTES
 

@@ -127,7 +127,8 @@ class Front:
         waiting = {self._me.name: f"the time: {disagreement}"} if disagreement else None
         if self._refs:
             with suppress(Unavailable, TimeoutError):  # A command that has just returned must show.
-                await asyncio.wait_for(self._live.fresh(), _MAP_SECONDS)
+                async with asyncio.timeout(_MAP_SECONDS):
+                    await self._live.fresh()
         status = await self._survey.status(self._count_needed, waiting)
         return status | {"move": await self._survey.progress(self._refs) if self._refs else ""}
 

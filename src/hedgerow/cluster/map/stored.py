@@ -7,8 +7,7 @@ from msgspec.structs import replace
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Layout, Map
 from hedgerow.errors import Unavailable
-from hedgerow.format.records import STORE
-from hedgerow.storage.refs import MAP, Entry, Refs
+from hedgerow.storage.refs import MAP, STORE, Entry, Refs
 
 
 class StoredMap:
