@@ -43,3 +43,11 @@ Arrow's S3 was not tried. Links need only GET and a listing, and the signature w
 | A scan | 359 (75%) | 232 (102%) |
 | An import by link | 186 (39%) | 49 (22%) |
 | Bytes that a linked row adds, with its duration | 118 | 89 |
+
+**The import misses the target, and the scan of files nearly meets it.** The server shares the cores here, so the rates follow CPU. For 320 MB, the reads alone take 0.5 s of the client's, and an import 1.9 s:
+0.7 s to read, 0.3 s to check and gather the clips, 0.15 s to hash, 0.1 to 0.25 s for the mirror, and the rest outside those, as in the store. In a tar, each clip also costs a request for its header.
+One pass over each tar would save that. A distant server was not tried.
+
+Since that table, an import reads 32 clips of a bucket at once instead of 8, and a scan copies each clip straight into its batch. Neither showed a gain: 41% and 73%, with the cores yet busier, so that the reads alone ranged from 194 to 417 MB/s.
+
+Clips of 960 KB gave 25%, 69% and 166 bytes. An import commits once for each 22 MiB that it reads, so rows of larger clips share a commit among fewer, and should pass 200 bytes at about 1.4 MB.

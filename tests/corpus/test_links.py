@@ -3,6 +3,7 @@
 import json
 import os
 import pickle
+import shutil
 import uuid
 
 import pyarrow as pa
@@ -288,6 +289,14 @@ def test_check_reports_each_source_that_is_gone_or_changed_once(alone, n):
     report = alone.store.check()
     assert sorted(os.path.basename(each.object) for each in report.findings) == ["large.wav", "small.wav"]
     assert "4 linked clips: 2 gone" in alone.run("check", status=1)
+
+
+def test_check_still_reports_if_the_linked_rows_are_lost(alone, tmp_path):
+    alone.load()
+    shutil.copytree(tmp_path / "store", copy := tmp_path / "damaged")
+    max((each for each in (copy / "objects").rglob("*") if each.is_file()), key=os.path.getsize).unlink()
+    report = hedgerow.connect(copy, timeout=1).check()
+    assert report.missing == 1 and "not every source was read" in report.findings[-1].detail
 
 
 def test_a_backup_says_what_it_lacks_and_a_copy_has_the_bytes(alone, n, tmp_path):

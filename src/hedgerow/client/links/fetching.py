@@ -20,8 +20,6 @@ from hedgerow.values.layout import TOO_LARGE
 _MOST_BYTES = 2**31 - 1
 READS_AT_ONCE = 32
 """In one process."""
-_LANES = 16
-"""The reads that one answer has under way."""
 
 
 class Unread(NamedTuple):
@@ -76,7 +74,7 @@ def _fetch_each(wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChan
             list(todo)  # After a failure, the other lanes start nothing more.
 
     try:
-        for lane in [_threads(os.getpid()).submit(work) for _ in range(min(_LANES, len(wanted)))]:
+        for lane in [_threads(os.getpid()).submit(work) for _ in range(min(READS_AT_ONCE, len(wanted)))]:
             lane.result()
     finally:
         list(todo)
