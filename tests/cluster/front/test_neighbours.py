@@ -23,6 +23,7 @@ from hedgerow.client.uploads import as_part
 from hedgerow.cluster.front import exchanges, server, slow_log, transfers
 from hedgerow.cluster.front.admission import SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.service import messages, questions, registry, uploads, wire
 from hedgerow.util.tasks import spawn
 
@@ -98,8 +99,8 @@ def lab(tmp_path, monkeypatch):
         monkeypatch.setattr(transfers, "_LEFT_FREE_BYTES", 0)
         for name in "Survey", "ClusterCoordinator", "Loads":
             monkeypatch.setattr(server, name, lambda *_: None)
-        cluster = SimpleNamespace(secrets=tmp_path / "secrets", nodes=[], tls=False)
-        me, reach = SimpleNamespace(name="node", data=str(tmp_path)), SimpleNamespace(is_lost=bool)
+        me = Node("node", "127.0.0.1", "zone", str(tmp_path), {"front": 0}, 1)
+        cluster, reach = Cluster([me], str(tmp_path / "secrets"), False), SimpleNamespace(is_lost=bool)
         front = server.Front(cluster, me, server.Peers(cluster, me), reach)
         front.engine, front._tokens = object(), SimpleNamespace(caller=caller)
         listener = await asyncio.get_running_loop().create_server(
