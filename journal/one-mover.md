@@ -32,6 +32,7 @@ Three things differ from [the plan](coding-plan.md).
 After these fixes, 245 of 246 storms passed. In the other (`replace`, seed 18), one fragment of garbage held up the move, since the two dead machines might have had the rest.
 A third machine had restarted beside them, and nothing tells that from two that are cut off and one old disk. So only an operator's word can end the wait.
 To replace or retire a machine that is down is that word, and the map records it. [Silence alone is not](bugs/a_retiring_machine_was_taken_for_empty.md).
+Seed 3 of `dead` waited likewise for a machine that was only marked dead. Such an object is now passed, and not called lost: that machine stays in the map, and nothing is dropped.
 
 ## Figures
 
@@ -55,3 +56,8 @@ The objects then took 2.06 times their size, the worst disk was 6% off the mean,
 Most of a refill is Python that reads, hashes and lists single records. Sending runs of a log whole would end that.
 
 A dropped record under 4 KiB frees no block while its neighbours stay. After growing with only such objects, the worst disk was 41% off the mean.
+The keeper now gathers those neighbours at the log's end. To write a new log would have needed a lock against every appender and reader.
+After 2,500 one-row merges and growing from three nodes to seven, the worst disk was 6% off the mean, and 12% by its objects alone.
+
+**Drops on a healthy cluster.** On 13 nodes of an overloaded machine, keepers placed 693 objects in about 800 cycles. Most were under 2 KB, and on all 13 machines.
+One stall makes a put doubt every owner, and its budget for spares was counted in bytes.

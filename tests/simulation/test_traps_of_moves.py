@@ -16,6 +16,7 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
 from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
+from hedgerow.errors import Unavailable
 from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import held_of
@@ -388,3 +389,24 @@ def test_a_machine_that_was_retired_alive_is_not_taken_for_empty_when_it_is_cut_
         assert await d.objects.get(name) == data
 
     simulate(0, "a b c", story)
+
+
+def test_a_move_passes_what_only_a_dead_machine_could_complete_and_its_return_mends_that():
+    async def story(world):
+        [(name, data)] = (await filled(world, 1)).acknowledged.items()
+        asker, dead, *robbed = (world.machines[it.id] for it in world.placement.owners(name, 2))
+        await dead.crash()
+        world.watch = lambda: None
+        for machine in robbed:
+            machine.disk.objects.remove(list(machine.held_keys()))
+        world.change(changes.marked, dead.node.id, is_dead=True)
+        await world.until(world.has_moved, 60)
+        await asyncio.sleep(2 * world.map_lag + 0.1)
+        with pytest.raises(Unavailable, match="no answer from"):
+            await asker.objects.get(name)
+        dead.start()
+        world.change(changes.marked, dead.node.id, is_dead=False)
+        await world.until(lambda: all(it.held() for it in robbed))
+        assert await asker.objects.get(name) == data
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)

@@ -54,6 +54,13 @@ class Sighting:
                     return False
         return True
 
+    def can_await_the_dead(self, map: Map) -> bool:
+        """Whether only a dead machine could complete it, and the move's end takes none of it away."""
+        living = {it.id for it in map.machines if it.storage and it.state == "active"}
+        leaving = [it for it in map.machines if it.storage and it.state == "retiring"]
+        may_leave = any(self.holdings.get(it.id, not it.is_given_up) for it in leaving)
+        return living <= self.whole and not (may_leave or decoding(self.holdings))
+
 
 class Maker:
     def __init__(self, disk: Disk, peers: Peers) -> None:

@@ -39,7 +39,7 @@ class Placer:
         holdings = {
             name: {id: held for id, held in sighting.holdings.items() if id not in ignored}
             for name, sighting in sightings.items()
-            if name not in later and not sighting.is_leftover(map, name)
+            if name not in later and not (sighting.is_leftover(map, name) or sighting.can_await_the_dead(map))
         }
         due = {
             name: sightings[name] for name, held in holdings.items() if not plans.can_wait(map, name, held)
