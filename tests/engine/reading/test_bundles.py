@@ -283,6 +283,22 @@ def test_a_swap_is_not_retried_after_a_rival_did_the_work(tmp_path, scattered, c
     assert_bundled(tmp_path, cold_read, wanted)
 
 
+def test_a_bundler_leaves_a_producer_that_has_passed_to_another_machine(tmp_path, scattered, monkeypatch):
+    scattered(8)
+    slack = {"p": 1}
+
+    async def refuse(*_):
+        raise AssertionError("it is still bundling")
+
+    async def work():
+        await (former := Bundler(await open_folder(tmp_path), "test", slack.get)).round()
+        slack["p"] = 0
+        before_each(monkeypatch, FolderObjects, "put", refuse)
+        await former.round()
+
+    asyncio.run(work())
+
+
 def test_a_part_is_not_listed_after_its_epoch_was_swept(tmp_path, scattered, cold_read, monkeypatch):
     wanted, swaps = scattered(8), count()
 

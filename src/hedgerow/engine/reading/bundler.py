@@ -91,7 +91,9 @@ class Bundler:
 
     async def _visit(self, producer: str, heard: float) -> bool:
         """Returns whether the producer needs no more in this round."""
-        slack = self._slack(producer)
+        if not (slack := self._slack(producer)):  # The machines have changed, and it is another's now.
+            del self._heard[producer], self._pending[producer]
+            return True
         quiet = time.monotonic() - heard > _QUIET_SECONDS * slack
         if quiet or producer in self._merging or len(self._pending[producer]) >= FAN_IN * slack:
             self._merging.discard(producer)
