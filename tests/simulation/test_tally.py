@@ -165,7 +165,9 @@ class Garden:
 def run(seed):
     turns = [(full, "_PACKS_A_TURN", 2)] * (seed % 4 == 1)
     parking = EAGER_PARKING * (seed % 4 == 2)
-    simulate(seed, lambda world: Garden(world).run(), [*SMALL_PARTS, *parking, *SMALL_TABLES, *turns])
+    no_patrol = [(tidying.Tidier, "_patrol", _nothing)] * (seed % 3 != 0)  # It would hide a missing note.
+    settings = [*SMALL_PARTS, *parking, *SMALL_TABLES, *turns, *no_patrol]
+    simulate(seed, lambda world: Garden(world).run(), settings)
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
