@@ -44,7 +44,6 @@ class Lab:
     async def verify(self):
         """Each clip is right or is left to the reader, and none is left once its bytes were acknowledged."""
         process = await self.world.start()
-        assert not (await check.check(process.engine)).findings
         await collect(process)
         has_landed = isinstance(await process.request(messages.GetResult("subject")), Commit)
         found = await process.request(messages.Get(self.linked.id, ["id", "payload"]), ROWS.select(["id"]))

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 from history import History, collect
@@ -20,6 +21,7 @@ from hedgerow.errors import HedgerowError
 from hedgerow.filters import parse
 from hedgerow.format import pack, records
 from hedgerow.service import messages
+from hedgerow.storage.refs import Life
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 12))
 SMALL_TABLES = [(sorted_tables, "LEAF_KEYS", 8), (sorted_tables, "FAN_OUT", 3)]
@@ -202,7 +204,7 @@ def test_a_part_that_was_appended_twice_goes_with_its_last_row(collections_betwe
     simulate(0, story, SMALL_PARTS)
 
 
-@pytest.mark.parametrize(("budget", "collections"), [(1000, 1), (8, 40)])
+@pytest.mark.parametrize(("budget", "collections"), [(1000, 1), (8, 40), (0, 0)])
 def test_garbage_that_comes_back_goes_again_with_no_check(budget, collections):
     async def story(world):
         lab = await Lab.open(world)
@@ -214,6 +216,9 @@ def test_garbage_that_comes_back_goes_again_with_no_check(budget, collections):
         assert pack.split(lab.dropped.id)[0] in back
         world.objects.stored |= before
         for _ in range(collections):
+            await collect(lab.other)
+        if not budget:  # A machine has started.
+            lab.other.engine = replace(lab.other.engine, lives=lambda: asyncio.sleep(0, [Life(7, True)]))
             await collect(lab.other)
         assert back.isdisjoint(world.objects.stored)
         await lab.verify()

@@ -152,9 +152,8 @@ class _Collection:
         await keys.swap(self._refs, self._guard, {keys.WITHHELD: None})
         last, _ = await keys.load(self._refs, keys.FULL_REPORT, Collected())
         missed, start = misses(self._objects), await epochs.open_next(self._refs)
-        if counts.is_new:  # Nothing says what earlier collections have left.
-            await untidy.note(self._refs, range(1, start.epoch))
         tally = Tally(self._engine, self._tracer, counts, lambda: self._guard)
+        await tally.doubt_old_epochs(start.epoch)
         while not await self._free(tally, start):
             await self._enter(UNDECIDED)
             start = await epochs.open_next(self._refs)

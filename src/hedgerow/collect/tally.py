@@ -27,7 +27,7 @@ from hedgerow.util.tasks import Cache
 _PACK, _SEGMENT = "p", "s"
 """Their values are one less than the count, so that the usual count takes no room."""
 _LOOSE, _UNREAD, _LEDGER, _SPAN = "?", "u", "l", "e"
-_NEXT_EPOCH, _LAST_ENTRY = "!epoch", "!entry"
+_NEXT_EPOCH, _LAST_ENTRY, _MACHINES = "!epoch", "!entry", "!machines"
 
 _PACKS_A_SAVE = 200_000
 _PACKS_AT_ONCE = 4096
@@ -76,6 +76,12 @@ class Tally:
         self._ledgers: Cache[bytes] = Cache(_LEDGER_BYTES)
         self._unheld: dict[str, _Linked] = {}
         """The links of the packs that have seemed to be garbage."""
+
+    async def doubt_old_epochs(self, before: int) -> None:
+        """Any may have garbage if the counts are new, or if a machine may have come with an old disk."""
+        if await self.counts.get([_MACHINES]) != [machines := await untidy.machines(self._engine)]:
+            await untidy.note(self._engine.refs, range(1, before))
+            self.counts.update({_MACHINES: machines})
 
     async def count(self, before: int, heads: Collection[str]) -> None:
         """Count the packs of the epochs before this one, which must be swept, and the log. It saves on its way."""

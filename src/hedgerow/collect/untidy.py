@@ -4,12 +4,13 @@ import os
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from hedgerow.collect import keys
+from hedgerow.engine.core import Engine
 from hedgerow.format.records import encode
 from hedgerow.storage.objects import epoch_of
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import MAP, Refs
 
 _EPOCHS_A_NOTE = 256
 
@@ -17,6 +18,13 @@ _EPOCHS_A_NOTE = 256
 async def note(refs: Refs, epochs: Iterable[int]) -> None:
     """A note that is repeated takes no more room."""
     await keys.write_paced(refs, _notes(epochs, "").items())
+
+
+async def machines(engine: Engine) -> int:
+    """A number, never 0, that changes with the map, and whenever a voter stops or starts."""
+    lives = await engine.lives() if engine.lives else []
+    (stored,) = await engine.refs.get(MAP)
+    return xxh3_64_intdigest(encode([sorted(it.id for it in lives if it), stored and stored.value])) | 1
 
 
 @asynccontextmanager
