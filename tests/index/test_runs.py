@@ -8,7 +8,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses
+from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses, word_keys
 from hedgerow.format.segment import CLAIM, MAX_ROWS
 from hedgerow.index import chain as chains
 from hedgerow.index.chain import Link, Sources
@@ -100,6 +100,16 @@ def test_tables_runs_and_their_merges_agree_with_a_dictionary(tmp_path, seed):
             guide.add(piece)
     check(rng, pieces, segments, slots)
     check(rng, [write(tmp_path, pieces, slots)], segments, slots)
+
+
+@pytest.mark.parametrize("width", range(6, 65))
+def test_values_are_found_however_far_apart_their_words_are(tmp_path, width):
+    rng = np.random.default_rng(width)
+    claims = some_claims(rng, 600)
+    claims["key"] = word_keys("p", words(rng, len(claims)) >> np.uint64(64 - width))
+    claims["detail"][::3] = np.bitwise_and.reduce(words(rng, (4, len(claims) // 3)))
+    merged = write(tmp_path, [write(tmp_path, [table_of(2, [claims])]), table_of(3, [claims[:0]])])
+    check(rng, [merged], {2: claims}, ALL)
 
 
 @pytest.mark.parametrize("bit", range(86))

@@ -10,7 +10,8 @@ import pytest
 from test_runs import write
 from test_shard import ModelLog, injure, settled, small  # noqa: F401
 
-from hedgerow.format.claims import POSITION_BITS, claim_addresses, pack_claims
+from hedgerow.format import claims as format_claims
+from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses, pack_claims
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import _native, cover, run, slots, table, unions
 from hedgerow.index.chain import Link, Search, Sources
@@ -25,6 +26,10 @@ def attach(log, producer, addresses):
 async def ask(log, shard, number):
     if segment := (await log.read(number, 1))[0]:
         await log.check_rivals(shard, segment, log.random.choice([number - 1, len(log.segments)]))
+        own = log.segments[number - 1][0]
+        own = own[shard._slots >> own["key"] % SLOTS & 1 == 1]
+        found = (await shard.probe(Claims(own["key"], own["detail"], exact=False), number)).spread()
+        assert sorted(found.queries[found.numbers() == number]) == list(range(len(own)))
 
 
 @pytest.fixture
@@ -47,6 +52,8 @@ def test_through_restarts_damage_copies_and_rebuilds(tmp_path, spared, monkeypat
     monkeypatch.setattr(table, "FULL_SEGMENTS", 3)
     if seed % 4 == 3:  # Some segments then lie across two regions.
         monkeypatch.setattr(unions, "REGION_BITS", 14)
+    if seed % 3 == 2:  # The two producers' words then lie among each other, where the numbers wrap around.
+        monkeypatch.setattr(format_claims, "_seed_of", lambda producer: 2**64 - 10_000 - ord(producer))
     log, draws = ModelLog(seed), np.random.default_rng(seed)
     rng, rows = log.random, (np.arange(1, 21)[:, None] << POSITION_BITS | np.arange(1000)).ravel()
 
@@ -103,6 +110,7 @@ def test_an_attach_without_rivals_reads_no_run_and_an_idle_producer_keeps_nothin
                 file.write(bytes(path.stat().st_size))
         attach(log, "p", order[0])
         await log.check_rivals(shard, (await log.read(29, 1))[0], 28)
+        assert not len((await shard.probe(claim_addresses("p", np.sort(order[40])), 29)).queries)
         assert len(files) == 2
         assert all(path.exists() for path in files)
         assert len(log.fetched) <= 29

@@ -32,6 +32,9 @@ def write(
 def unite(runs: tuple[Source, ...], slots: int, low: int, high: int, seed: int, file: int, /) -> None:
     """Writes a run of segments 0 to 0, which has only the coverage of these, from the word `low` to `high`."""
 
+def load(union: object, /) -> None:
+    """Moves it from its file into memory, before anything uses it."""
+
 def word(key: int, /) -> int:
     """That of a value's key, plus its producer's seed."""
 

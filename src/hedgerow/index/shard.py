@@ -98,7 +98,7 @@ class Shard(Index):
         self._families = Families()
         self._signatures = Signatures()
         self._guides = Guides(slots)
-        self._unions = Unions(slots, is_lasting)
+        self._unions = Unions(slots)
         self._witness = Witness(folder, feed.log)
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
@@ -137,7 +137,10 @@ class Shard(Index):
             ]
             if self._unions.are_due:
                 self._start(self._unite)
-            searches += [Search(*claims, crowd=crowds.CROWD) for claims in probes]
+            searches += [
+                Search(*claims, crowd=crowds.CROWD, sieve=self._unions.sieve_for_reader(sources, claims))
+                for claims in probes
+            ]
             found = await self._workshop.search(sources, searches)
             lacking = self._lost(sources)
 
@@ -170,7 +173,7 @@ class Shard(Index):
         for path in self._files():
             self._unlink(path)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
-        self._unions = Unions(self._slots, self._is_lasting)
+        self._unions = Unions(self._slots)
         self._on_rebuild()
 
     async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:

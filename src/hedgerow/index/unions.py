@@ -26,8 +26,7 @@ _WORDS_A_LOOK = 2
 _LOOKS_A_RUN = 32
 """What a search of a run costs, besides its words."""
 _IDLE_SECONDS = 600
-_MOST_LASTING, _MOST_OTHERWISE = 1024, 32
-"""Each has a descriptor, and a user's process may have few."""
+_MOST_REGIONS = 1024
 
 
 class Union:
@@ -46,6 +45,7 @@ class Union:
                     raise Damaged(unread[culprit].path) from None
                 raise OSError("a union of coverage was damaged in memory") from None
             opened = _native.open_run(file.fileno(), 0, 0, slots)
+        _native.load(opened[0])
         self._native: object = opened[0]
         self.word_count, self.size_bytes = opened[2], Parts(*opened[3]).ending
         self._runs: WeakSet[Run] = WeakSet(runs)
@@ -71,9 +71,8 @@ class _Region:
 class Unions:
     """A union is made, or made again, once the lack of it has cost as much as that will."""
 
-    def __init__(self, slots: Slots, is_lasting: bool) -> None:
+    def __init__(self, slots: Slots) -> None:
         self._slots = slots
-        self._most = _MOST_LASTING if is_lasting else _MOST_OTHERWISE
         self._regions: dict[int, _Region] = {}
         """The one that has been idle the longest is first."""
         self._due: dict[int, _Region] = {}
@@ -88,9 +87,8 @@ class Unions:
 
     def sieve(self, sources: Sources, claims: Claims) -> Sieve | None:
         """For the claims of one segment."""
-        if claims.exact or not len(claims.keys) or not sources.runs_with_values:
+        if (number := _region_of(claims)) is None or not sources.runs_with_values:
             return None
-        number = _native.word(int(claims.keys[0])) >> REGION_BITS
         self._regions[number] = region = self._regions.pop(number, None) or _Region()
         region.used_at = monotonic()
         self.drop_idle()
@@ -103,10 +101,15 @@ class Unions:
             self._due[number] = region
         return sieve
 
+    def sieve_for_reader(self, sources: Sources, claims: Claims) -> Sieve | None:
+        """A reader uses the union that writers have, and neither makes nor keeps one."""
+        region = None if (number := _region_of(claims)) is None else self._regions.get(number)
+        return region.union.sieve(sources)[0] if region and region.union else None
+
     def drop_idle(self) -> None:
         while self._regions:
             number, region = next(iter(self._regions.items()))
-            if len(self._regions) <= self._most and monotonic() < region.used_at + _IDLE_SECONDS:
+            if len(self._regions) <= _MOST_REGIONS and monotonic() < region.used_at + _IDLE_SECONDS:
                 return
             del self._regions[number]
 
@@ -120,6 +123,11 @@ class Unions:
         finally:
             region.union, region.needless_looks = made, 0
             del self._due[number]
+
+
+def _region_of(claims: Claims) -> int | None:
+    """That of the first. A search that strays from it does without the union."""
+    return None if claims.exact or not len(claims.keys) else _native.word(int(claims.keys[0])) >> REGION_BITS
 
 
 def _depth(runs: Iterable[Run], slots: Slots) -> float:

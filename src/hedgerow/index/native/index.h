@@ -151,6 +151,7 @@ void guide_route(const Guide *guide, const Queries *queries, u32 *places, size_t
 
 /* run.c. On DAMAGED, `culprit` is the position of the source. */
 int run_open(int file, u64 first, u64 last, u32 slots, Run **run);
+int run_load(Run *run);
 void run_close(Run *run);
 const Contents *contents_of(const Source *source);
 int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);

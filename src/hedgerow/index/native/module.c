@@ -99,6 +99,16 @@ static PyObject *open_run(PyObject *self, PyObject *args) {
                          run->ids.spilled_at, run->values.entries_at, run->values.coverage_at, run->values.end, own);
 }
 
+static PyObject *load_run(PyObject *self, PyObject *args) {
+    Run *run;
+    int outcome;
+    if (!PyArg_ParseTuple(args, "O&", as_run, &run)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    outcome = run_load(run);
+    Py_END_ALLOW_THREADS
+    return succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *new_guide(PyObject *self, PyObject *args) {
     u32 slots;
     u64 ids;
@@ -276,7 +286,8 @@ static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear"
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
                                 {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
                                 {"unite", unite, METH_VARARGS},         {"word", word, METH_VARARGS},
-                                {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS}, {NULL}};
+                                {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS},
+                                {"load", load_run, METH_VARARGS},       {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

@@ -20,7 +20,7 @@ void run_lay_out(Run *run) {
 }
 
 u64 header_check(const Run *run) {
-    u64 check = mix(run->first ^ 0xbf58476d1ce4e5b9, run->last ^ 0x94d049bb133111eb);
+    u64 check = mix(run->first ^ 0xbf58476d1ce4e5b9, run->last ^ 0xd6e8feb86659fd93);
     for (size_t at = 0; at < offsetof(Header, check); at += 8) {
         check = (check ^ load((const u8 *)&run->header + at)) * ODD;
         check ^= check >> 32;
@@ -44,6 +44,17 @@ int run_open(int file, u64 first, u64 last, u32 slots, Run **opened) {
     if ((run.mapping = mmap(NULL, run_bytes(&run), PROT_READ, MAP_SHARED, file, 0)) == MAP_FAILED) return free(*opened), FAILED;
     madvise((void *)run.mapping, run_bytes(&run), MADV_RANDOM); /* Reading ahead would evict what other probes need. */
     **opened = run;
+    return DONE;
+}
+
+/* Gives up the file for a copy in large pages, in which a probe seldom misses the TLB. */
+int run_load(Run *run) {
+    u8 *copy = map_zeros(run_bytes(run));
+    if (!copy) return FAILED;
+    memcpy(copy, run->mapping, run_bytes(run));
+    munmap((void *)run->mapping, run_bytes(run));
+    close(run->file);
+    run->mapping = copy; run->file = -1;
     return DONE;
 }
 

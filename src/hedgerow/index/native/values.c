@@ -3,7 +3,9 @@
 #include <sys/resource.h>
 
 #define PAGE_BITS 12
+#define AHEAD 32 /* Coverage is asked of memory this many queries early. */
 #define NEAR_FENCES 8 /* With fewer for each query, a search would touch most of their lines, one after another. */
+#define NEAR_WORDS 4096 /* Only for queries as close as a scan's does it pay to wait for the blocks of their ends first. */
 
 /* A query that met a bit of the coverage: its block's entries, and how many words lie before its own. */
 typedef struct { const Query *query; u64 start, end, rank; } Hit;
@@ -44,50 +46,58 @@ static int has_read_disk(void) {
 /* A binary search of fences that have not been checked. `read_coverage` tests where it ends. */
 static void find_blocks(const Run *run, int slot, Batch *batch, Probe *probe) {
     const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
-    u64 least = UINT64_MAX, most = 0, low = first_fence(run, slot), high = low;
+    u64 least = UINT64_MAX, most = 0, low = first_fence(run, slot), high = low + block_count(run, slot) - 1;
     size_t count = batch->count;
     for (size_t i = 0; i < count; i++) {
         u64 word = batch->words[i] = word_of(batch->queries[i].key);
         least = Py_MIN(least, word); most = Py_MAX(most, word);
     }
-    for (u64 left = block_count(run, slot), half; (half = left / 2); left -= half) {
-        low += fences[low + half].word <= least ? half : 0;
-        high += fences[high + half].word <= most ? half : 0;
+    if (most - least < NEAR_WORDS * count) {
+        high = low;
+        for (u64 left = block_count(run, slot), half; (half = left / 2); left -= half) {
+            low += fences[low + half].word <= least ? half : 0;
+            high += fences[high + half].word <= most ? half : 0;
+        }
     }
-    if (high - low < NEAR_FENCES * count)
-        for (const u8 *at = (u8 *)(fences + low); at < (u8 *)(fences + high); at += LINE_BYTES) __builtin_prefetch(at);
+    int are_near = high - low < NEAR_FENCES * count;
+    for (const u8 *at = (u8 *)(fences + low); are_near && at < (u8 *)(fences + high); at += LINE_BYTES) __builtin_prefetch(at);
     for (size_t i = 0; i < count; i++) batch->blocks[i] = low;
     for (u64 left = Py_MAX(low, high) + 1 - low, half; (half = left / 2); left -= half) {
         for (size_t i = 0; probe->is_cold && i < count; i++)
             ask_for(run, probe, run->values.fences_at + (batch->blocks[i] + half) * sizeof(Fence), sizeof(Fence));
+        for (size_t i = 0; !are_near && i < count; i++) __builtin_prefetch(fences + batch->blocks[i] + half);
         for (size_t i = 0; i < count; i++) batch->blocks[i] += half & -(u64)(fences[batch->blocks[i] + half].word <= batch->words[i]);
     }
-    for (size_t i = 0; i < count; i++)
-        ask_for(run, probe, run->values.coverage_at + fences[batch->blocks[i]].coverage, FULL_COVERAGE_BYTES);
 }
 
-static int read_coverage(const Run *run, int slot, Batch *batch) {
+static int read_coverage(const Run *run, int slot, Batch *batch, Probe *probe) {
+    const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
     u64 first = first_fence(run, slot), last = first + block_count(run, slot) - 1;
-    u8 coverage[MOST_COVERAGE_BYTES + PADDING_BYTES] = {0};
+    u8 copy[MOST_COVERAGE_BYTES + PADDING_BYTES] = {0};
     Hit *hit = batch->hits;
-    for (size_t i = 0, count = batch->count; i < count;) {
+    for (size_t i = 0, asked = 0, count = batch->count; i < count;) {
+        for (; asked < Py_MIN(count, i + (probe->is_cold ? BATCH : AHEAD)); asked++)
+            ask_for(run, probe, run->values.coverage_at + fences[batch->blocks[asked]].coverage, MOST_COVERAGE_BYTES);
         u64 block = batch->blocks[i];
         Fence pair[2];
-        memcpy(pair, run->mapping + run->values.fences_at + block * sizeof(Fence), sizeof pair);
+        memcpy(pair, fences + block, sizeof pair);
         if (!is_within(run, pair)) return DAMAGED;
-        memcpy(coverage, run->mapping + run->values.coverage_at + pair->coverage, MOST_COVERAGE_BYTES);
-        if (pair->check != fence_check(run, block, pair, coverage)) return DAMAGED;
-        const u8 *at = coverage, *end = at + (pair[1].coverage - pair->coverage);
-        u64 word = pair->word, rank = 0, wanted;
+        memcpy(copy, run->mapping + run->values.coverage_at + pair->coverage, MOST_COVERAGE_BYTES + 1);
+        if (pair->check != fence_check(run, block, pair, copy)) return DAMAGED;
+        Coverage coverage = coverage_at(copy);
+        const u8 *bits = coverage.bits;
+        u64 next = 0; /* The rank to which they belong. A scan wants each in turn. */
         do {
-            wanted = batch->words[i];
+            u64 wanted = batch->words[i], offset = wanted - pair->word;
             if ((wanted < pair->word && block != first) || (wanted >= pair[1].word && block != last)) return DAMAGED;
-            for (const u8 *next; word < wanted && (next = skip_bits(at)) < end; at = next, rank++) word += take_number(&next);
-            if (word != wanted) continue;
-            const u8 *bits = at;
-            *hit = (Hit){batch->queries + i, pair->entries, pair[1].entries, rank};
-            hit += (take_bits(&bits) & batch->queries[i].detail) != 0;
-        } while (++i < count && batch->blocks[i] == block && batch->words[i] >= wanted);
+            if (next == coverage.count || offset_at(&coverage, next) != offset) {
+                u64 rank = rank_of(&coverage, offset);
+                if (offset_at(&coverage, rank) != offset) continue;
+                bits = bits_at(&coverage, next = rank);
+            }
+            *hit = (Hit){batch->queries + i, pair->entries, pair[1].entries, next++};
+            hit += (take_covered(&coverage, &bits) & batch->queries[i].detail) != 0;
+        } while (++i < count && batch->blocks[i] == block);
     }
     batch->hit_count = hit - batch->hits;
     return DONE;
@@ -132,7 +142,7 @@ static int search(const Source *source, const Queries *queries, Probe *probe, Qu
         if (!block_count(source->run, slot)) continue;
         u64 began = nanoseconds();
         find_blocks(source->run, slot, &batch, probe);
-        int outcome = read_coverage(source->run, slot, &batch);
+        int outcome = read_coverage(source->run, slot, &batch, probe);
         if (outcome != DONE || (!met && (outcome = read_entries(source, &batch, probe)) != DONE)) return outcome;
         for (size_t i = 0; met && i < batch.hit_count; i++) *(*met)++ = *batch.hits[i].query;
         probe->is_cold = was_slow(began, batch.count) && has_read_disk();

@@ -2,19 +2,18 @@
  *
  * Neighbouring words make a block, which has a stretch in each of three parts of the file:
  *   entries   For each word, the size of its claims, and then the bits and the address of each. A check ends them.
- *   coverage  For each word, the step from the one before, and all the bits that its claims have.
+ *   coverage  Its words, and all the bits that the claims of each have: see `Coverage`.
  *   fences    The block's first word, and where its other two stretches start. One more ends each slot.
  * A probe reads entries only where it meets a bit of the coverage, so an attach that has no rival reads none.
  */
 #pragma once
 #include "run.h"
 
-#define FULL_COVERAGE_BYTES 96 /* A block ends at either size. */
-#define FULL_ENTRIES_BYTES 1024
+#define MOST_COVERAGE_BYTES 111 /* So the checks of full blocks all take as many steps. */
+#define FULL_ENTRIES_BYTES 1024 /* A block also ends at this size. */
 #define MOST_NUMBER_BYTES 10
 #define MOST_BITS_BYTES 9
-#define MOST_COVERAGE_BYTES 128
-#define PADDING_BYTES MOST_COVERAGE_BYTES /* Whatever reads a stretch may read this far beyond it. */
+#define PADDING_BYTES 128 /* Whatever reads a stretch may read this far beyond it. */
 #define CHECK_BYTES 4
 
 /* The check covers this fence, the next, and the coverage between them. */
@@ -98,8 +97,50 @@ static inline u64 take_bits(const u8 **from) {
     return *from = at + 1, bits;
 }
 
-static inline const u8 *skip_bits(const u8 *at) {
-    return at + __builtin_ctzll((~load(at) & 0x8080808080808080) | 1ULL << 63) / 8 + 1 + 8 * (*at == LOW_BITS);
+/* A block's coverage is laid out so that a word is found without decoding those before it. Three bytes give its number
+ * of words, the width of an offset, and its number of masks. Then come:
+ *   masks    The 8 bytes of all bits that take the third form.
+ *   offsets  For each word, how far it is from the first, in `width` bits.
+ *   bits     For each word, one of the first two forms, or MASK and the number of its mask. */
+#define HEAD_BYTES 3
+#define MASK (MORE | LOW_BITS)
+#define EACH_BYTE 0x0101010101010101ULL
+
+typedef struct { u64 count, width; const u8 *masks, *offsets, *bits; } Coverage;
+
+/* An offset is read with one load. */
+static inline u64 width_for(u64 offset) { return offset >> 56 ? 64 : bit_length(offset | 1); }
+static inline u64 offsets_bytes(u64 count, u64 width) { return (count * width + 7) / 8; }
+
+/* Only for bytes that have passed their check. */
+static inline Coverage coverage_at(const u8 *at) {
+    const u8 *offsets = at + HEAD_BYTES + 8 * at[2];
+    return (Coverage){at[0], at[1], at + HEAD_BYTES, offsets, offsets + offsets_bytes(at[0], at[1])};
+}
+
+static inline u64 offset_at(const Coverage *it, u64 rank) {
+    u64 bit = rank * it->width;
+    return load(it->offsets + bit / 8) >> bit % 8 & UINT64_MAX >> (64 - it->width);
+}
+
+/* That of the last word with at most this offset. */
+static inline u64 rank_of(const Coverage *it, u64 offset) {
+    u64 rank = 0;
+    for (u64 left = it->count, half; (half = left / 2); left -= half) rank += half & -(u64)(offset_at(it, rank + half) <= offset);
+    return rank;
+}
+
+static inline u64 take_covered(const Coverage *it, const u8 **from) {
+    return **from >= MASK ? load(it->masks + 8 * (*(*from)++ - MASK)) : take_bits(from);
+}
+
+/* Where the bits of the word with this rank start. It counts the bytes that end a word's, eight at a time. */
+static inline const u8 *bits_at(const Coverage *it, u64 rank) {
+    for (const u8 *at = it->bits;; at += 8) {
+        u64 bytes = load(at), ends = ((~bytes >> 7 | bytes >> 6) & EACH_BYTE) * EACH_BYTE; /* Up to each byte. */
+        if (ends >> 56 >= rank) return at + (rank > 0) + __builtin_ctzll(((ends | MORE * EACH_BYTE) - rank * EACH_BYTE) & MORE * EACH_BYTE) / 8;
+        rank -= ends >> 56;
+    }
 }
 
 /* The room that the claims in this many bytes of entries may need. */

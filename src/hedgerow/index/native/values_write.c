@@ -46,20 +46,21 @@ static int start_reader(Writer *writer, const Inputs *inputs, const Source *sour
 
 /* Without `entries`, it gives one claim for each word, with no address. */
 static int unpack_block(const Run *run, const Inputs *inputs, const Fence pair[2], const u8 *at, const u8 *entries, Buffer *claims) {
-    const u8 *end = at + (pair[1].coverage - pair->coverage);
-    Claim *out = reserve(claims, entries ? unpacked_bytes(pair[1].entries - pair->entries) : MOST_COVERAGE_BYTES * sizeof(Claim));
+    Coverage coverage = coverage_at(at);
+    Claim *out = reserve(claims, entries ? unpacked_bytes(pair[1].entries - pair->entries) : coverage.count * sizeof(Claim));
     if (!out) return FAILED;
-    for (u64 word = pair->word;; word += take_number(&at)) {
+    at = coverage.bits;
+    for (u64 rank = 0; rank < coverage.count; rank++) {
+        u64 word = pair->word + offset_at(&coverage, rank);
         if (entries) {
             u64 size = take_number(&entries);
             for (const u8 *stop = entries + size; entries < stop;) *out++ = take_claim(run, word, &entries);
-            at = skip_bits(at);
         } else {
-            *out = (Claim){word, take_bits(&at)};
+            *out = (Claim){word, take_covered(&coverage, &at)};
             out += inputs->low <= word && word <= inputs->high;
         }
-        if (at >= end) return end_at(claims, out), DONE;
     }
+    return end_at(claims, out), DONE;
 }
 
 static int read_blocks(Writer *writer, const Inputs *inputs, const Source *source, Reader *reader) {
@@ -123,11 +124,25 @@ static int gather_round(Writer *writer, const Inputs *inputs, Reader *readers) {
 /* The block that is being filled. */
 typedef struct {
     Fence fence;
-    u64 word; /* Its last. */
-    size_t coverage_bytes;
-    u8 coverage[MOST_COVERAGE_BYTES + PADDING_BYTES];
+    size_t count, mask_count, bits_bytes;
+    u64 offsets[MOST_COVERAGE_BYTES], masks[MOST_COVERAGE_BYTES / 8 + 1];
+    u8 bits[MOST_COVERAGE_BYTES + PADDING_BYTES];
     Buffer entries;
 } Block;
+
+/* Returns its size. */
+static size_t put_coverage(const Block *block, u8 *start) {
+    u64 width = width_for(block->offsets[block->count - 1]);
+    start[0] = block->count; start[1] = width; start[2] = block->mask_count;
+    u8 *to = start + HEAD_BYTES;
+    for (size_t i = 0; i < block->mask_count; i++, to += 8) store(to, block->masks[i]);
+    for (u64 i = 0, bit = 0, begun = 0; i < block->count; i++, bit += width) {
+        store(to + bit / 8, begun |= block->offsets[i] << bit % 8);
+        begun = width < 64 ? begun >> (bit % 8 + width) / 8 * 8 : 0;
+    }
+    memcpy(to += offsets_bytes(block->count, width), block->bits, MOST_COVERAGE_BYTES + 1);
+    return to + block->bits_bytes - start;
+}
 
 static int append(Stream *stream, const void *bytes, size_t count) {
     void *to = extend(&stream->waiting, count);
@@ -143,14 +158,15 @@ static int turn_block(Writer *writer, int slot, Block *block, u64 word) {
         if (append(writer->streams + ENTRIES, entries->bytes, entries->used) || append(writer->streams + ENTRIES, &check, CHECK_BYTES)) return FAILED;
         header->entries_bytes += entries->used + CHECK_BYTES;
     }
-    Fence pair[2] = {block->fence, {word, header->coverage_bytes += block->coverage_bytes, header->entries_bytes}};
-    if (block->coverage_bytes) {
-        pair->check = fence_check(&writer->run, header->fence_ends[slot]++, pair, block->coverage);
-        if (append(writer->streams + COVERAGE, block->coverage, block->coverage_bytes) || append(writer->streams + FENCES, pair, sizeof(Fence)))
-            return FAILED;
+    u8 coverage[MOST_COVERAGE_BYTES + PADDING_BYTES];
+    size_t bytes = block->count ? put_coverage(block, coverage) : 0;
+    Fence pair[2] = {block->fence, {word, header->coverage_bytes += bytes, header->entries_bytes}};
+    if (bytes) {
+        pair->check = fence_check(&writer->run, header->fence_ends[slot]++, pair, coverage);
+        if (append(writer->streams + COVERAGE, coverage, bytes) || append(writer->streams + FENCES, pair, sizeof(Fence))) return FAILED;
     }
     block->fence = pair[1];
-    block->coverage_bytes = entries->used = 0;
+    block->count = block->mask_count = block->bits_bytes = entries->used = 0;
     return DONE;
 }
 
@@ -172,11 +188,15 @@ static int append_round(Writer *writer, const Inputs *inputs, int slot, Block *b
     for (writer->run.header.contents.counts[VALUES][slot] += end - claim; claim < end; claim = next) {
         u64 word = claim->key, bits = 0;
         for (next = claim; next < end && next->key == word; next++) bits |= next->detail;
-        int is_first = !block->coverage_bytes || block->coverage_bytes >= FULL_COVERAGE_BYTES || block->entries.used >= FULL_ENTRIES_BYTES;
+        u8 form[MOST_BITS_BYTES];
+        size_t size = put_bits(form, bits) - form, is_mask = size == MOST_BITS_BYTES;
+        size_t grown = HEAD_BYTES + 8 * block->mask_count + offsets_bytes(block->count + 1, width_for(word - block->fence.word)) + block->bits_bytes + size;
+        int is_first = !block->count || grown > MOST_COVERAGE_BYTES || block->entries.used >= FULL_ENTRIES_BYTES;
         if (is_first && turn_block(writer, slot, block, word) != DONE) return FAILED;
-        u8 *to = is_first ? block->coverage : put_number(block->coverage + block->coverage_bytes, word - block->word);
-        block->coverage_bytes = put_bits(to, bits) - block->coverage;
-        block->word = word;
+        block->offsets[block->count++] = word - block->fence.word;
+        store(block->bits + block->bits_bytes, is_mask ? MASK + block->mask_count : load(form));
+        block->bits_bytes += is_mask ? 1 : size;
+        block->masks[block->mask_count] = bits; block->mask_count += is_mask;
         if (inputs->has_entries && put_entries(&writer->run, claim, next, &block->entries) != DONE) return FAILED;
     }
     return DONE;
@@ -188,7 +208,7 @@ static int write_slot(Writer *writer, const Inputs *inputs, int slot, Reader *re
         outcome = start_reader(writer, inputs, inputs->sources + (*inputs->culprit = i), slot, readers + i);
     while (outcome == DONE && (outcome = gather_round(writer, inputs, readers)) == DONE && writer->claims.used)
         if (append_round(writer, inputs, slot, block) || flush(writer, PIECE_BYTES)) return FAILED;
-    if (outcome != DONE || !block->coverage_bytes) return outcome;
+    if (outcome != DONE || !block->count) return outcome;
     if (turn_block(writer, slot, block, UINT64_MAX) != DONE) return FAILED;
     writer->run.header.fence_ends[slot]++;
     return append(writer->streams + FENCES, &block->fence, sizeof(Fence));
@@ -202,7 +222,7 @@ int values_write(Writer *writer, const Inputs *inputs) {
     u64 planned = run->header.planned[VALUES], most_entry_bytes = 2 + MOST_BITS_BYTES + run->values.address_bytes;
     streams[ENTRIES].at = run->values.entries_at;
     u64 coverage_at = streams[COVERAGE].at = ((run->values.entries_at + inputs->has_entries * planned * most_entry_bytes) / PIECE_BYTES + 2) * PIECE_BYTES;
-    u64 fences_at = streams[FENCES].at = coverage_at + (planned * (MOST_NUMBER_BYTES + MOST_BITS_BYTES) / PIECE_BYTES + 1) * PIECE_BYTES;
+    u64 fences_at = streams[FENCES].at = coverage_at + (planned * (HEAD_BYTES + 8 + MOST_BITS_BYTES) / PIECE_BYTES + 1) * PIECE_BYTES;
     Reader *readers = calloc(inputs->count, sizeof(Reader));
     if (!readers) return FAILED;
     Block block = {0};

@@ -9,6 +9,7 @@
 int read_into(Buffer *buffer, const Run *run, u64 offset, u64 bytes) {
     buffer->used = 0;
     if (!extend(buffer, bytes)) return FAILED;
+    if (run->file < 0) return offset + bytes > run->values.end ? DAMAGED : (memcpy(buffer->bytes, run->mapping + offset, bytes), DONE);
     return pread(run->file, buffer->bytes, bytes, offset) == (ssize_t)bytes ? DONE : DAMAGED;
 }
 
