@@ -115,21 +115,23 @@ class Machines:
             await self._finish([new])
 
     def _draw(self, hosts: Sequence[str], zone: str | None) -> list[Machine]:
-        """A host that the cluster has already is not added again."""
+        """A host is never added twice. One whose name has passed to a successor gets another."""
         assert self._local.cluster.unlisted
-        port, known = self._local.cluster.unlisted.ports["front"], list[Machine]()
+        port, known, new = self._local.cluster.unlisted.ports["front"], list[Machine](), list[Machine]()
         were_dealt = all(re.fullmatch(r"zone\d+", it) for it in self._live.map.zones().values())
         if zone is None and self._live.map.zones_are_declared and not were_dealt:
             raise InvalidInput(
                 "the cluster has zones of your own naming: give the new machines one with --zone"
             )
-        for host in hosts:
+        map, names = self._live.map, self._unused_names()
+        for host in dict.fromkeys(hosts):
             config.require_host(self._local.cluster, host)
-            if (it := self._live.map.named(host)) and it.stays:
-                known.append(it)
-        new = [
-            _new(host, host, port) for host in dict.fromkeys(hosts) if all(it.name != host for it in known)
-        ]
+            there = [it for it in map.machines if it.stays and it.host == host]
+            if same := [it for it in there if it.name == host or it.port == port]:
+                known += same
+            else:
+                is_taken = (it := map.named(host)) and it.host != host
+                new.append(_new(next(names) if is_taken else host, host, port))
         return known + self._zoned(new, zone)
 
     def _draw_local(self, count: int, zone: str | None) -> list[Machine]:
@@ -137,11 +139,14 @@ class Machines:
             raise InvalidInput(
                 "--nodes is for a cluster that `cluster up` started. Name the new hosts instead"
             )
-        used, host = {it.name for it in self._live.map.machines}, self._local.host()
-        names = (name for number in itertools.count(1) if (name := f"node{number}") not in used)
+        names, host = self._unused_names(), self._local.host()
         return self._zoned(
             [_new(next(names), host, port) for port in ports.reserve(self._local.folder, count)], zone
         )
+
+    def _unused_names(self) -> Iterator[str]:
+        used = {it.name for it in self._live.map.machines}
+        return (name for number in itertools.count(1) if (name := f"node{number}") not in used)
 
     def _zoned(self, new: list[Machine], zone: str | None) -> list[Machine]:
         """By default, each goes to the smallest zone."""

@@ -83,6 +83,12 @@ def test_any_old_cluster_grows_to_survive_any_minority(file):
     assert_sound(moving)
 
 
+@pytest.mark.parametrize("count, left", [(5, 4), (5, 3), (7, 4), (7, 2)])
+def test_four_machines_or_fewer_go_back_to_whole_copies(count, left):
+    leaving = [f"m{at}" for at in range(left, count)]
+    assert changes.reshaped(grown(count), retire=leaving, may_lower_f=True).layout.k == 1
+
+
 def test_the_stored_form_never_changes():
     layout = Layout.of(2, 0, 1, ["a", "b"], [["b"], ["a"]])
     map = Map(3, (Machine("a", "n", "h", 1, "z"),), False, ("a",), (Share(1, ("a",)),), (layout,), 4)

@@ -127,6 +127,8 @@ def change_separate_machines(folder):
         site.run("retire", a, b, "--yes")
         assert [site.processes[name].wait(60) for name in (a, b)] == [1, 1]
         site.cut_off([d], load)
+    for _ in range(2):  # Its successor has its name.
+        assert "cluster.toml node1" in site.run("add", c, "--no-wait")
 
 
 if __name__ == "__main__":

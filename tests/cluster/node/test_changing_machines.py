@@ -14,7 +14,8 @@ from operator_rig import eventually
 
 from faults import network
 from hedgerow.cluster import local
-from hedgerow.cluster.node.operator import recover
+from hedgerow.cluster.node.operator import connected, recover
+from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings import config
 
 
@@ -117,6 +118,30 @@ def test_an_interrupted_replace_does_not_stand_in_for_the_next_one(site):
     site.stop("a", signal.SIGKILL)
     site.run("replace", "a")
     assert config.load(site.file).node("a").id not in ("a", first.id)
+
+
+def test_a_node_that_is_slow_to_answer_is_not_taken_for_dead(site):
+    site = site("a")
+
+    async def ask():
+        async with connected(cluster := config.load(site.file)) as (peers, _, supervisors):
+            os.kill(pid := site.pid("a"), signal.SIGSTOP)
+            asyncio.get_running_loop().call_later(2.5, os.kill, pid, signal.SIGCONT)
+            return await Survey(cluster, peers, supervisors).is_up(cluster.node("a"))
+
+    assert asyncio.run(ask())
+
+
+def test_up_does_without_a_node_that_proves_to_be_retired(site):
+    site = site("ab", zones=1)
+    paths = [site.file, site.folder / "a/map", site.folder / "b/map"]
+    eventually(lambda: all(path.exists() for path in paths))
+    before = {path: path.read_bytes() for path in paths}
+    site.run("retire", "b")
+    local.down(site.folder)
+    for path, content in before.items():
+        path.write_bytes(content)
+    assert [node["name"] for node in local.up(site.folder)["nodes"]] == ["a"]
 
 
 def test_rows_are_written_and_found_while_a_zone_changes_hands_and_another_is_down(site):

@@ -104,7 +104,7 @@ def _code(map: Map, machines: tuple[Machine, ...]) -> tuple[int, int]:
     """The f and the k that suit them."""
     count = len({it.zone for it in machines if it.storage and it.state in ("active", "dead")})
     f, k = max(count - 1, 0) // 2, map.layout.k
-    is_kept = k + f < count and (k + f) / k <= _MOST_COST
+    is_kept = f > 1 and k + f < count and (k + f) / k <= _MOST_COST
     return f, k if is_kept else max(f, 1)
 
 

@@ -105,16 +105,16 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0))
 
-    async def status(self, node: Node) -> Status | None:
+    async def status(self, node: Node, timeout_s: float = _PROMPT_S) -> Status | None:
         """None if the node does not answer promptly."""
         try:
-            return await self._call(node, "status", None, Status, _PROMPT_S)
+            return await self._call(node, "status", None, Status, timeout_s)
         except Unavailable:
             return None
 
-    async def own_status(self, node: Node) -> Status | None:
+    async def own_status(self, node: Node, timeout_s: float = _PROMPT_S) -> Status | None:
         """None, too, if another machine has taken its address."""
-        status = await self.status(node)
+        status = await self.status(node, timeout_s)
         return status if status and status.serial == node.serial else None
 
     async def statuses(self, nodes: Sequence[Node]) -> list[Status | None]:

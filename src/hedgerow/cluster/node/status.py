@@ -159,8 +159,9 @@ class Survey:
         return said
 
     async def is_up(self, node: Node) -> bool:
-        """A busy one may miss the first call."""
-        return bool(await self._supervisors.own_status(node) or await self._supervisors.own_status(node))
+        """A busy one may miss the first call, and must not be given up as dead."""
+        ask = self._supervisors.own_status
+        return bool(await ask(node) or await ask(node, _TIMEOUT_SECONDS))
 
     async def is_well(self, node: Node) -> bool:
         """Whether it could be given objects. A newcomer must be whole first, or it would pass for a lost disk."""
