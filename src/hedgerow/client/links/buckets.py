@@ -22,6 +22,7 @@ _PAUSES_SECONDS = 0, 0.1, 0.5, 2, 5
 _SILENT_SECONDS = 30
 _PASSING = 408, 429, 500, 502, 503, 504
 _KEYS = "aws_access_key_id", "aws_secret_access_key", "aws_session_token"
+_Answered = tuple[http.client.HTTPResponse, bytes]
 
 
 class Bucket:
@@ -31,19 +32,33 @@ class Bucket:
         get = os.environ.get
         self._region = get("AWS_REGION") or get("AWS_DEFAULT_REGION") or "us-east-1"
         given = get("AWS_ENDPOINT_URL_S3") or get("AWS_ENDPOINT_URL") or get("AWS_ENDPOINT")
-        self._url = urlsplit(given or f"https://s3.{self._region}.amazonaws.com")
+        try:
+            self._url = urlsplit(given or f"https://s3.{self._region}.amazonaws.com")
+        except ValueError:
+            raise OSError("AWS_ENDPOINT_URL is no URL") from None
         if self._url.scheme not in ("http", "https"):
             raise OSError("AWS_ENDPOINT_URL must start with https:// or http://")
         self._path, self._credentials = f"{self._url.path.rstrip('/')}/{quote(name)}", _credentials()
+        # The error of a malformed header would quote it.
+        if re.search("[^ -~]", "".join([self._region, *self._url[1:3], *self._credentials[::2]])):
+            raise OSError(
+                "AWS_REGION, AWS_ENDPOINT_URL or a credential has a character that is not plain ASCII"
+            )
 
     def read(self, key: str, offset: int, size: int) -> bytes:
         """Less, if the object ends."""
         if not size:
             return b""
-        status, body = self._get(
+        answer, body = self._get(
             f"{self._path}/{quote(key)}", "", {"range": f"bytes={offset}-{offset + size - 1}"}
         )
-        return body[offset : offset + size] if status == 200 else body  # HTTP lets a server send all of it.
+        if answer.status != 206:  # HTTP lets a server send all of it.
+            return body[offset : offset + size]
+        sent, _, whole = answer.getheader("content-range", "").partition("/")
+        end = offset + len(body)
+        if sent != f"bytes {offset}-{end - 1}" or (len(body) != size and whole != str(end)):
+            raise OSError(f"{self._url.netloc} sent other bytes than were asked for")
+        return body[:size]
 
     def sizes(self, prefix: str) -> Iterator[tuple[str, int]]:
         """Each key that starts so, with the size of its object."""
@@ -54,35 +69,40 @@ class Bucket:
                 page = ElementTree.fromstring(body)
             except ElementTree.ParseError:
                 raise OSError("the server's answer is no listing") from None
+            decode = unquote_plus if page.findtext("{*}EncodingType") == "url" else str
             for each in page.iterfind("{*}Contents"):
-                yield unquote_plus(each.findtext("{*}Key", "")), int(each.findtext("{*}Size", "0"))
+                yield decode(each.findtext("{*}Key", "")), int(each.findtext("{*}Size", "0"))
             if not (token := page.findtext("{*}NextContinuationToken")):
+                if page.findtext("{*}IsTruncated") == "true":
+                    raise OSError("the server lists only some of the objects: it must support ListObjectsV2")
                 return
             query["continuation-token"] = token
 
-    def _get(self, path: str, query: str, headers: dict[str, str]) -> tuple[int, bytes]:
+    def _get(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
         pauses = iter(_PAUSES_SECONDS)
         while True:
             try:
-                status, body = self._try(path, query, headers)
+                answer, body = self._try(path, query, headers)
             except (OSError, http.client.HTTPException) as error:
                 failure = f"{self._url.netloc} does not answer ({error})"
             else:
-                if status in (200, 206):
-                    return status, body
-                if status == 416:  # It ends before the range.
-                    return status, b""
+                if answer.status in (200, 206):
+                    return answer, body
+                if answer.status == 416:  # It ends before the range.
+                    return answer, b""
                 code = re.search(rb"<Code>(\w+)</Code>", body)
-                failure = f"{self._url.netloc} answers {status} {code[1].decode() if code else ''}".strip()
-                if status in (301, 400, 401, 403):
+                failure = (
+                    f"{self._url.netloc} answers {answer.status} {code[1].decode() if code else ''}".strip()
+                )
+                if answer.status in (301, 400, 401, 403):
                     failure += ": check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION"
-                if status not in _PASSING:
+                if answer.status not in _PASSING:
                     raise OSError(failure)
             if (pause := next(pauses, None)) is None:
                 raise OSError(failure)
             time.sleep(pause)
 
-    def _try(self, path: str, query: str, headers: dict[str, str]) -> tuple[int, bytes]:
+    def _try(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
         idle = _idle(os.getpid(), *self._url[:2])
         try:
             connection = idle.pop()
@@ -99,7 +119,7 @@ class Bucket:
             idle.clear()  # They have waited longer.
             raise
         idle.append(connection)
-        return answer.status, body
+        return answer, body
 
 
 def _connect(scheme: str, host: str) -> http.client.HTTPConnection:
