@@ -5,6 +5,7 @@ import os
 import pickle
 import shutil
 import uuid
+from datetime import UTC, datetime
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -206,9 +207,26 @@ def revert_a_correction_with_bytes(lab, n):
     lab.store.revert(lab.store.branch(n.main).import_rows(rows, replace=True).id, n.main)
 
 
+def absorb_while_a_fork_has_other_links(lab, n):
+    lab.load(), lab.store.create_branch(n.fork, n.main)
+    shutil.copytree(lab.folder / "wavs", lab.folder / "moved")
+    write(lab.folder, {"all.jsonl": FILES["all.jsonl"].replace("wavs/", "moved/")})
+    import_corpus(lab.store, lab.folder / "all.jsonl", n.fork, link=True, replace=True)
+    lab.run("link", "absorb", n.main)
+    lab.store.merge(n.fork, n.main)
+
+
 @pytest.mark.parametrize(
     "story",
-    [import_bytes, merge_bytes, merge_links, correct_by_link, prefer_links, revert_a_correction_with_bytes],
+    [
+        import_bytes,
+        merge_bytes,
+        merge_links,
+        correct_by_link,
+        prefer_links,
+        revert_a_correction_with_bytes,
+        absorb_while_a_fork_has_other_links,
+    ],
 )
 def test_stored_audio_never_gives_way_to_a_link(lab, n, story):
     story(lab, n)
@@ -342,3 +360,38 @@ def test_absorb_goes_on_past_a_changed_source(lab, n):
     lab.lose_source()
     write(lab.folder, {"wavs/large.wav": CLIPS["large"]})
     assert clips(lab.at().scan()) == CLIPS
+
+
+@pytest.mark.parametrize("pin", ["shared", "later"])
+def test_a_copy_brings_the_audio_to_a_store_that_only_links_to_it(alone, n, tmp_path, pin):
+    alone.load(), alone.store.pin(n.main, "shared")
+    alone.store.copy("shared", other := hedgerow.connect(tmp_path / "other"))
+    other.create_branch("main", "shared").import_rows({"id": ["new"], "payload": [b"new"]})
+    other.pin("main", "later")
+    alone.lose_source()
+    assert clips(other.copy(pin, alone.store).get(list(CLIPS))) == CLIPS
+
+
+def test_a_copy_fails_if_neither_store_has_the_audio(alone, n, tmp_path):
+    other = Linked((str(tmp_path / "other"), None), tmp_path, n)
+    for each in alone, other:
+        each.load(), each.store.pin(n.main, "pin")
+    alone.lose_source()
+    with pytest.raises(SourceChanged):
+        alone.store.copy("pin", other.store)
+
+
+def test_no_request_can_name_the_branch_of_absorbed_audio(lab, n):
+    lab.load(), lab.run("link", "absorb", n.main)
+    for use in (
+        lab.store.snapshot,
+        lab.store.branch,
+        lambda name: lab.store.snapshot(name, at=datetime.now(UTC)),
+        lambda name: list(lab.store.log(name)),
+        lambda name: lab.store.pin(name, n.pin),
+        lambda name: lab.store.create_branch(n.fork, name),
+        lambda name: lab.store.merge(name, n.main),
+        lambda name: lab.store.merge(name, n.main, dry_run=True),
+    ):
+        with pytest.raises(InvalidInput, match="the store's own"):
+            use("/absorbed/")

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 from hedgerow.api.column_names import IMPORTER
-from hedgerow.api.limits import ABSORBED
+from hedgerow.api.limits import ABSORBED, check_ref_name
 from hedgerow.api.request import Access, IfProtected, Request
-from hedgerow.errors import InvalidInput, Unauthorized
+from hedgerow.errors import Unauthorized
 
 _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
@@ -84,7 +84,7 @@ class Caller(msgspec.Struct, frozen=True):
         self.require(request.access)
         target = request.target
         if target == ABSORBED:
-            raise InvalidInput(f"the name {target!r} is the store's own")
+            check_ref_name(target)  # So only the store has a permit for it.
         if request.access != "read" and not self._covers(target):
             asked = "the whole store" if target is None else repr(target)
             raise Unauthorized(

@@ -14,7 +14,7 @@ MAX_COLUMN_NAME_BYTES = 200
 MAX_MESSAGE_BYTES = 4096
 
 ABSORBED = "/absorbed/"
-"""The hidden branch that holds the bytes of absorbed links. No request may change it."""
+"""The hidden branch that holds the bytes of absorbed links. No request may name it."""
 
 COMMIT_ID = re.compile(r"[0-9a-f]{50}")
 SHORT_COMMIT_ID = re.compile(r"(?P<start>[0-9a-f]{8,49})(?:\.(?P<position>[0-9a-f]{2}))?")
@@ -30,6 +30,12 @@ def check_name(what: str, name: object, max_bytes: int = MAX_NAME_BYTES) -> None
         raise InvalidInput(f"{what} {name!r:.80} holds a control character")
     if len(name.encode()) > max_bytes:
         raise InvalidInput(f"{what} {name!r:.80} is longer than {max_bytes} bytes")
+
+
+def check_ref_name(name: str) -> None:
+    check_name("the name", name)
+    if name == ABSORBED:
+        raise InvalidInput(f"the name {name!r} is the store's own")
 
 
 def check_new_ref_name(name: str) -> None:

@@ -66,13 +66,17 @@ def absorb(
         return [len(data) for _, data in good], _failures(found)
 
     done = Absorbed(0, 0, 0)
-    batches = _batches(_unread(session, ref, defaultdict(int)))
-    for sizes, failures in prefetch(store, batches, _BATCHES_AT_ONCE):
+    for sizes, failures in prefetch(store, unabsorbed(session, ref), _BATCHES_AT_ONCE):
         done = Absorbed(done.clips + len(sizes), done.bytes + sum(sizes), done.left_out + len(failures))
         progress(sum(sizes))
         for failure in failures:
             on_problem(failure)
     return done
+
+
+def unabsorbed(session: Session, ref: str) -> Iterator[list[Unread]]:
+    """In batches, the clips of a ref that only their sources have."""
+    return _batches(_unread(session, ref, defaultdict(int)))
 
 
 def check(session: Session, report: Checked) -> Checked:

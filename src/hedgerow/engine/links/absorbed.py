@@ -19,6 +19,7 @@ from hedgerow.format import links, payloads
 from hedgerow.format.claims import I64, claim_ids
 from hedgerow.format.links import LINK, UNREAD, Link
 from hedgerow.format.payloads import APART
+from hedgerow.format.records import Ref, ref_in
 
 
 async def take(engine: Engine, addresses: I64, types: Types) -> dict[str, pa.Array]:
@@ -53,9 +54,13 @@ async def unread_among(engine: Engine, addresses: I64) -> pa.Array:
     return (await _unread(engine, addresses, left)).drop_null()
 
 
+async def branch(engine: Engine) -> Ref | None:
+    return ref_in((await directory.read(engine, [ABSORBED])).entries[ABSORBED])
+
+
 async def find(engine: Engine, wanted: Sequence[bytes]) -> I64:
     """The address of the row that has each link's bytes, or 0."""
-    if not (wanted and (ref := await directory.get(engine, ABSORBED))):
+    if not (wanted and (ref := await branch(engine))):
         return np.zeros(len(wanted), np.int64)
     version = await engine.commits.version(ref.head)
     ids = pa.array(map(links.absorbed_id, wanted), pa.string()).dictionary_encode()

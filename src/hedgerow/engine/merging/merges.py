@@ -101,6 +101,10 @@ class Merge:
         await lookup.refuse_lost(attempt.engine, source_id, ref.head)
         head = await commits.get(source_id)
         is_usual = not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1
+        if head.plan and is_usual and head.plan.change.supersedes:
+            # The audio of a row that a link replaces may have been absorbed since the plan was made.
+            written = await attempt.engine.segments.entries(head.segments)
+            is_usual = not any(each.has_links for each in written.values())
         if head.plan and is_usual and await self._is_allowed(attempt, head, head.plan):
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
             change = head.plan.change

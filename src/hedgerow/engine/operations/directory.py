@@ -47,7 +47,7 @@ async def read(
 
 
 async def get(engine: Engine, name: str) -> Ref | None:
-    limits.check_name("the name", name)
+    limits.check_ref_name(name)
     return ref_in((await read(engine, [name])).entries[name])
 
 

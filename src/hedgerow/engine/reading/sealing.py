@@ -31,7 +31,7 @@ _SOON = timedelta(seconds=30)
 
 async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
     """The head, once all that may yet land on it must be later than `time`. The last time of all means now."""
-    limits.check_name("the name", name)
+    limits.check_ref_name(name)
     now, outlasted = await engine.now(), None
     time = now if (is_poll := time == _NOW) else time
     while True:

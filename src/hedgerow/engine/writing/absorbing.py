@@ -13,7 +13,7 @@ from hedgerow.api.limits import ABSORBED
 from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operations import directory
+from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.intake import take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perform
 from hedgerow.engine.payloads import uploads
@@ -44,7 +44,7 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
         placed = intake._replace(table=await rows.placed(attempt, draft.target))
         return await writes.import_rows(attempt, ABSORBED, placed)
 
-    for work in [write] if await directory.get(engine, ABSORBED) else [create, write]:
+    for work in [write] if await absorbed.branch(engine) else [create, write]:
         intent = Intent(Permit(token, ABSORBED, "allowed"), f"absorb-{os.urandom(16).hex()}", b"")
         if isinstance(outcome := await perform(engine, intent, [ABSORBED], work), Failure):
             raise outcome.exception()

@@ -39,7 +39,7 @@ async def list_runs(coordinator: protocol.Coordinator, request: protocol.ListRun
 
 @handler
 async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scope:
-    limits.check_name("the name", request.trunk)
+    limits.check_ref_name(request.trunk)
     limits.check_plain_name("the producer", request.producer)
     found = await directory.read(engine, [request.trunk], [records.DERIVED + request.producer])
     ref = directory.require_branch(request.trunk, records.ref_in(found.entries[request.trunk]))

@@ -183,7 +183,7 @@ async def _take_in_ids(engine: Engine, data: pa.Table) -> Intake:
 async def try_merge(engine: Engine, permit: Permit, request: messages.TryMerge) -> Commit:
     names = [request.source, request.into]
     for name in names:
-        limits.check_name("the name", name)
+        limits.check_ref_name(name)
     fence, entries, _, _ = await directory.read(engine, names)
     attempt = Attempt(engine, Intent(permit, "", b""), fence, entries, 0)
     try:

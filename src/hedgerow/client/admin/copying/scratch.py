@@ -20,9 +20,12 @@ class Scratch:
         self._target, self._name, self._pin = target, name, pin
         self._made: list[str] = []
 
-    def branch(self, purpose: str) -> Branch:
-        """It starts empty."""
-        return self._target.create_branch(self._ref(purpose), exist_ok=True)
+    def apart(self) -> "Scratch":
+        """For branches that are tidied on their own."""
+        return Scratch(self._target, self._name, self._pin)
+
+    def branch(self, purpose: str, start: str | None = None) -> Branch:
+        return self._target.create_branch(self._ref(purpose), start, exist_ok=True)
 
     def without(self, commit: str, ids: Ids) -> str:
         """A ref that holds all of the commit, but knows nothing of these ids."""
@@ -34,7 +37,7 @@ class Scratch:
 
     def tidy(self, force: bool = False) -> None:
         """Deletes the branches that others hold, or all. One that the token may not delete does no harm."""
-        for name in reversed(self._made):
+        for name in reversed(dict.fromkeys(self._made)):
             with suppress(NotMerged, NotFound, Unauthorized):
                 self._target.delete_branch(name, force)
 
