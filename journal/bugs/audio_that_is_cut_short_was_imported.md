@@ -11,6 +11,7 @@ A FLAC file that is cut in its last frame has all its frame headers, so that fra
 FLAC that `ffmpeg -c copy` took out of a longer file keeps its source's total, and is reported too. libsndfile fails on it.
 
 Ogg, AAC and AMR state no total, and were at first imported with what was left. But each page or frame states its size, so a file that ends inside one is reported.
+That check at first took a tag or padding after the last frame for more frames, and so refused whole AMR and AAC files (never released). 0.6.0 had counted them into an AMR file's length.
 
 **Not caught.** A tear exactly between two pages or frames, which is how a live recording may end. What is left is valid audio, and is measured. Less than one AAC frame is not known to be audio.
 

@@ -85,6 +85,13 @@ def test_nor_is_an_estimate_and_a_tag_is_no_damage(lab):
     assert list(lab.load({"a.mp3": bare, "b.flac": tagged})) == ["a.mp3", "b.flac"]
 
 
+@pytest.mark.parametrize("kind", ["AAC", "AMR", "wide AMR", "OGG", "OGG OPUS"])
+def test_a_tag_or_padding_after_the_last_frame_is_no_frame(lab, kind):
+    ends = [b"", b"TAG" + b"x" * 125, b"APETAGEX" + bytes(24), bytes(512), b"\xff" * 512, b"\r\n"]
+    rows = lab.load({f"{at}.wav": CLIPS[kind] + end for at, end in enumerate(ends)})
+    assert [row["import/duration"] for row in rows.values()] == pytest.approx([3] * len(ends), abs=0.01)
+
+
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # libsndfile seeks to -1
 @pytest.mark.parametrize("kind", CLIPS)
 def test_damaged_headers_raise_nothing(kind):

@@ -15,6 +15,7 @@ _WAVE64_DATA = re.escape(b"data" + bytes.fromhex("f3acd3118cd100c04f8edb8a"))
 _WMA, _WMA_PROPERTIES = b"\x30\x26\xb2\x75", bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365")
 _WEBM = b"\x1a\x45\xdf\xa3"
 _AAC, _AMR = b"\xff[\xf0\xf1\xf8\xf9]", b"#!AMR(-WB)?\n"
+_TAG = re.compile(b"TAG|APETAGEX")
 _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
 _SCALE, _DURATION, _TIMESTAMP, _BLOCKS = 0x2AD7B1, 0x4489, 0xE7, (0xA1, 0xA3)
 
@@ -153,10 +154,15 @@ def _webm_seconds(data: memoryview) -> float:
     return (stated or 2 * last - before) * scale / 1e9
 
 
+def _unpadded_size(data: memoryview) -> int:
+    """No frame starts beyond this, though one may end there."""
+    return len(bytes(data).rstrip(b"\0\xff\r\n"))
+
+
 def _aac_frames(data: memoryview) -> Iterator[tuple[int, int]]:
     """The start and the size of each frame of an ADTS stream."""
-    at = 0
-    while at < len(data) and data[at] == 0xFF:
+    at, end = 0, _unpadded_size(data)
+    while at < end and data[at] == 0xFF:
         yield at, (size := max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF))
         at += size
 
@@ -171,8 +177,8 @@ def _amr_frames(data: memoryview) -> Iterator[tuple[int, int]]:
     """Each lasts 20 ms, and its size follows from its type (RFC 4867, 5.3)."""
     is_wide = data[5] == ord("-")
     sizes = (17, 23, 32, 36, 40, 46, 50, 58, 60, 5) if is_wide else (12, 13, 15, 17, 19, 20, 26, 31, 5, 0)
-    at = 9 if is_wide else 6
-    while at < len(data):
+    at, end = 9 if is_wide else 6, _unpadded_size(data)
+    while at < end and not _TAG.match(data, at):
         kind = data[at] >> 3 & 15
         yield at, (size := 1 + (sizes[kind] if kind < len(sizes) else 0))
         at += size
