@@ -6,7 +6,7 @@ from contextlib import suppress
 from itertools import count, pairwise
 
 import pytest
-from history import History, collect
+from history import collect
 from test_collector_races import Lab
 from test_random_histories import Story, assert_no_surprises
 from world import EAGER_PARKING, MemoryRefs, Process, World, _Link, simulate
@@ -84,14 +84,15 @@ async def verify(history, folder, told_before):
     """Restore the backup. It must hold all that was acknowledged before it began, and be a state that the store had."""
     target = beside(folder)
     await restore(folder, target)
-    process, restored, heads = await target.start(), History(target, []), {}
+    process, restored, heads = await target.start(), type(history)(target, []), {}
     for op_id, asked in list(history.asked.items()):
         if (outcome := await process.request(messages.GetResult(op_id))) is None:
             assert op_id not in told_before, "an acknowledged operation is not in the backup"
             continue
         assert history.told.get(op_id, outcome) == outcome
         restored.asked[op_id], restored.told[op_id] = asked, outcome
-    order = history.world.refs.order
+    restored.times = history.times
+    order = {op_id: at for op_id, at in history.world.refs.order.items() if op_id in history.asked}
     landed = sorted(restored.told, key=order.get)
     assert landed == sorted(order, key=order.get)[: len(landed)], (
         "the operations are not those of one instant"
@@ -131,10 +132,10 @@ def copy_of(folder):
     return copied
 
 
-def run(seed, settings=(), spare_the_first=True):
+def run(seed, settings=(), spare_the_first=True, kind=Story):
     async def tale(world):
         world.refs = OrderedRefs()
-        story, folder, made = Story(world), beside(world, FolderRefs), []
+        story, folder, made = kind(world), beside(world, FolderRefs), []
 
         async def back_up_often():
             while story.running:
