@@ -56,7 +56,7 @@ def test_nodes_restart_whatever_their_folders_hold(folder):
     assert [len(group_members(group)) for group in groups] == [7, 7, 7]
     run("down", folder)
     assert not any(map(group_members, groups))
-    assert "zone2, zone3" in run("start", folder, "node1")
+    assert "node2, node3" in run("start", folder, "node1")
     assert local.up(folder, 3)["url"] == cluster["url"]
     assert [branches(cluster, node) for node in cluster["nodes"]] == [["main"]] * 3
     assert cluster["token"] not in (folder / "node1.log").read_text()

@@ -265,7 +265,7 @@ def test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused(tmp_
         its = msgspec.structs.replace(cluster, s3=table)
         async with Supervisors(secrets.client_context()) as supervisors:
             with pytest.raises(InvalidInput, match="no further"):
-                await supervisor._Supervisor(its, node, supervisors, []).run([])
+                await supervisor._Supervisor(its, node, supervisors, []).run([], None)
 
     async def run():
         await asyncio.gather(*map(start, cluster.nodes[:2]))
