@@ -395,3 +395,11 @@ def test_no_request_can_name_the_branch_of_absorbed_audio(lab, n):
     ):
         with pytest.raises(InvalidInput, match="the store's own"):
             use("/absorbed/")
+
+
+@pytest.mark.xfail(strict=True, reason="a backup counts only the links that a branch or pin shows")
+@pytest.mark.filterwarnings("ignore:the backup lacks")
+def test_a_backup_counts_the_links_of_earlier_commits(alone, n, tmp_path):
+    alone.load()
+    alone.store.branch(n.main).remove(list(CLIPS))
+    assert alone.store.backup(tmp_path / "backup").linked == len(CLIPS)

@@ -77,8 +77,10 @@ def outcome(step, store, may_link):
     return commit.added, commit.unchanged, commit.removed, commit.suppressed
 
 
-@pytest.mark.parametrize("seed", [2, 7, 16, 21])
-def test_the_answers_are_the_same_and_no_stored_clip_becomes_a_link(tmp_path, seed):
+@pytest.mark.parametrize(
+    ("seed", "forks"), [(2, False), (7, False), (16, False), (21, False), (5, True), (142, True)]
+)
+def test_the_answers_are_the_same_and_no_stored_clip_becomes_a_link(tmp_path, seed, forks):
     chance, (plain, mixed) = (
         random.Random(seed),
         (hedgerow.connect(tmp_path / name) for name in ("plain", "mixed")),
@@ -89,6 +91,15 @@ def test_the_answers_are_the_same_and_no_stored_clip_becomes_a_link(tmp_path, se
     for name in BRANCHES:
         plain.create_branch(name), mixed.create_branch(name)
     for number in range(40):
+        if forks:
+            luck, (name, other) = chance.random(), chance.sample(BRANCHES, 2)
+            if luck < 0.2:
+                for store in plain, mixed:
+                    store.delete_branch(name, force=True), store.create_branch(name, other)
+                continue
+            if luck < 0.27:
+                links.absorb(mixed.session, name, pytest.fail)
+                continue
         step, into, brought = draw(chance)
         stored = shown(mixed, into)[0] | brought(mixed)
         assert (answer := outcome(step, mixed, True)) == outcome(step, plain, False), number

@@ -4,7 +4,7 @@ Where a linked row stays or comes, and a row with the same audio stored or absor
 absorbed before the draft lands. No ruling changes, nor the order of a scan.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import pairwise
 
@@ -12,12 +12,14 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.format import links, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
+from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART
-from hedgerow.format.segment import TARGET_BYTES, part_bounds
+from hedgerow.format.segment import TARGET_BYTES, addresses_of, part_bounds
 from hedgerow.storage.objects import Lost
 
 _COLUMNS = {"payload": pa.binary(), APART: pa.binary()}
@@ -37,6 +39,17 @@ async def keep_bytes(attempt: Attempt, ours: I64, theirs: I64 | pa.Table, among:
             kept = np.zeros_like(ours)
             kept[list(others)] = await absorbed.find(attempt.engine, list(others.values()))
             await _absorb_from(attempt, kept, {at: linked[at] for at in others if kept[at]})
+
+
+async def meet_again(attempt: Attempt, target: Pointer, written: Sequence[int]) -> None:
+    """For a plan that was kept: the audio of the rows that it replaces may have been absorbed since."""
+    engine = attempt.engine
+    for number, segment in (await engine.segments.entries(written)).items():
+        if segment.has_links:
+            version, every = await engine.commits.version(target), np.arange(segment.size)
+            matches = await lookup.probe(engine, version, await engine.segments.claims(segment))
+            ours = await lookup.find_rows(version, matches, segment.size)
+            await keep_bytes(attempt, ours, addresses_of(number, segment), every, every)
 
 
 async def _absorb_from(attempt: Attempt, rows: I64 | pa.Table, linked: Mapping[int, bytes]) -> None:

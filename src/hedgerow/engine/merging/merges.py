@@ -31,6 +31,7 @@ from hedgerow.engine.drafting import extensions, keys, moves, revivals, rows, wi
 from hedgerow.engine.drafting.draft import Draft, Source, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
+from hedgerow.engine.links import meetings
 from hedgerow.engine.merging import bulk, left_out, spare_bases
 from hedgerow.engine.notes import old_keys, old_undos, repeats, reverted, union
 from hedgerow.engine.operations.operation import Attempt
@@ -101,13 +102,11 @@ class Merge:
         await lookup.refuse_lost(attempt.engine, source_id, ref.head)
         head = await commits.get(source_id)
         is_usual = not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1
-        if head.plan and is_usual and head.plan.change.supersedes:
-            # The audio of a row that a link replaces may have been absorbed since the plan was made.
-            written = await attempt.engine.segments.entries(head.segments)
-            is_usual = not any(each.has_links for each in written.values())
         if head.plan and is_usual and await self._is_allowed(attempt, head, head.plan):
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
             change = head.plan.change
+            if change.supersedes:
+                await meetings.meet_again(attempt, ref.head, head.segments)
             types = change.types if change.states else {}
             plan = replace(head.plan, change=replace(change, types=types))
             source = Source(self._source, source_id, [(head.line, head.depth)])
