@@ -138,3 +138,27 @@ def test_a_message_has_room_for_any_number_of_pins(stores, tmp_path, monkeypatch
     assert max(len(ref.message) for ref in disk.refs()) < 140
     with pytest.raises(hedgerow.HedgerowError, match="without its corrections"):
         disk.copy("v3", ann)
+
+
+@pytest.mark.parametrize("is_direct_later", [False, True])
+@pytest.mark.parametrize("undo", ["detach", "revert"])
+def test_a_disk_skips_no_pin_that_a_removal_needs_to_reach_a_direct_copy(tmp_path, undo, is_direct_later):
+    home, disk, far = (hedgerow.connect(tmp_path / name) for name in ("home", "disk", "far"))
+    main = home.create_branch("main")
+    main.import_rows({"id": ["a"]})
+    main.attach("p", {"id": ["a"], "k": [1]})
+    bad = main.import_rows({"id": ["bad"]})
+    for name, store in [("direct", far), ("skipped", disk)][:: -1 if is_direct_later else 1]:
+        main.import_rows({"id": [name]})
+        home.pin("main", name)
+        home.copy(name, store)
+    main.detach("p") if undo == "detach" else home.revert(bad.id, "main")
+    last = home.pin("main", "last")
+    home.copy("last", disk)
+    with pytest.raises(hedgerow.HedgerowError, match=r"'direct' shows.* Copy 'skipped' first"):
+        disk.copy("last", far)
+    for name in "skipped", "last":
+        disk.copy(name, far)
+    far.merge("last", far.create_branch("work", "direct").name)
+    assert far.snapshot("work").keys() == last.keys()
+    assert far.snapshot("work").count() == last.count()

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -114,6 +115,16 @@ def takes_away(store: Store, old: Snapshot, new: Snapshot, bases: list[Snapshot]
         if len(pasts.rejected(store, old.id, new.id, ids)) < len(ids):
             return True
     return False
+
+
+def removals(store: Store, commits: list[str]) -> dict[str, Ids]:
+    """The rows (under "") and values that one of these commits shows, and the next does not."""
+    found = defaultdict[str, list[pa.Table]](list)
+    for old, new in pairwise(commits):
+        for column, change, ids in _differences(store, old, new):
+            if change == "removed":
+                found[column].append(ids)
+    return {column: Ids.of(parts) for column, parts in found.items()}
 
 
 def _differences(store: Store, old: str, new: str) -> Iterator[tuple[str, str, pa.Table]]:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying import twins
-from hedgerow.client.admin.copying.changes import takes_away
-from hedgerow.client.admin.copying.ids import Ids, shown
+from hedgerow.client.admin.copying.changes import removals, takes_away
+from hedgerow.client.admin.copying.ids import Ids, compare, kept_out, shown, withdrawn
 from hedgerow.client.admin.copying.pasts import Past, commit_at, filtered_from
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
@@ -42,6 +42,36 @@ def refuse_lacking(source: Store, pin: str, ours: Collection[RefInfo], theirs: C
             f"the pin came here without its corrections and removals since the other store's {', '.join(names):.500}, "
             "so a merge would ignore them. Copy it directly, or by way of a store that got those pins before this one"
         )
+
+
+def refuse_skipping(
+    source: Store,
+    pin: Snapshot,
+    ours: Collection[RefInfo],
+    bases: list[Snapshot],
+    others: dict[str, Snapshot],
+) -> None:
+    """`others` are the copies that the other store got by another way. No copy can build on them, so what the pin has
+    detached or reverted of theirs travels only after an earlier pin that shows it. Withdrawals are `left_behind`'s.
+    """
+    names = {ref.head: ref.name for ref in ours if others and twins.noted(ref)}
+    past, carried = Past(source, pin.id), [Past(source, each.id) for each in bases]
+    commits = sorted((commit_at(source, head) for head in names), key=lambda each: each.time)
+    skipped = [it.id for it in commits if past.has(it) and not any(each.has(it) for each in carried)]
+    for column, ids in removals(source, skipped).items():
+        ids -= withdrawn(pin, ids)
+        for name, other in others.items():
+            if not (ids and other.count(column or None)):
+                continue
+            lost = kept_out(pin, other, ids & Ids.of(other.scan(["id"])), column)  # It is told no new id.
+            for base in bases:
+                lost, _ = compare(base, other, lost, column)
+            for head in reversed(skipped) if lost else ():
+                if len(compare(source.snapshot(head), other, lost, column)[0]) < len(lost):
+                    raise HedgerowError(
+                        f"the pin has removed rows or values that the other store's {name!r} shows, and a merge "
+                        f"would keep them. Copy {names[head]!r} first, or go by way of a store that has {name!r}"
+                    )
 
 
 def lacks(
