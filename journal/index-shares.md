@@ -8,7 +8,7 @@
 
 We expected to fence questions by the map's version, as puts are. None is needed. A run is a fact about the log, whoever wrote it and however old it is. A question names its slots and a place in the log, and a shard answers only once it has read that far in those slots. So a stale map, an old disk or a wrong decision of the warden's can only make a question fail. The front then reads the map, and puts the whole question again.
 
-The simulation (`tests/index/test_moving_shares.py`) runs the real holders, fronts and warden, and compares each answer with a full search. It passed 126 seeds of deaths, old and empty disks, stale maps, new and retiring machines, and changes of warden. Three planted faults are caught: answering for another share, answering before being whole, and dropping the old holders early. The second at first was not, since nobody asked a holder in the moment after its start.
+The simulation (`tests/index/test_moving_shares.py`) runs the real holders, fronts and warden, and compares each answer with a full search. It passed 126 seeds, and 200 more for a model that tested it, of deaths, old and empty disks, stale maps, new and retiring machines, and changes of warden. Three planted faults are caught: answering for another share, answering before being whole, and dropping the old holders early. The second at first was not, since nobody asked a holder in the moment after its start.
 
 ## Choices
 

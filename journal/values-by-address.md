@@ -61,10 +61,41 @@ One shard alone, one run each, with every attach asking for its rivals:
 We did not run a cluster at that size, or find why the last row rose at two sizes. A spare table would explain it.
 
 **The price is paid by look-ups of scattered values that exist:** a `get`, a rerun, or a merge that must compare. Each looks in every run that has the producer, at up to 170 ns a look.
-That was 38 ms for 10,000 values in 22 unmerged runs, and 8 ms for 1,000 in the run above. From the disk those 1,000 read 7,500 pages. We had guessed 55 ns: the time goes on misses in the search of the fences.
+That was 38 ms for 10,000 values in 22 unmerged runs, and 8 ms for 1,000 in the run above. From the disk those 1,000 read 7,500 pages. We had guessed 55 ns. About half of both costs [was won back](#making-a-look-cheaper).
 
 **At full size,** by arithmetic, one of five machines has 17.6 billion claims. Each is written four times, 30 bytes in all, and once more whenever the index grows fourfold. That is not level, but logarithmic.
 A copy has 112 GB of ids and about 500 GB of values on disk, and 15 GB of unions if all 100 keys are being written. A start reads no values. A producer's first attaches then read its coverage, and no other's.
+
+## Making a look cheaper
+
+We blamed misses in the search of the fences, and meant to sort the probes. They were sorted already. In a profile of searches alone, three quarters of a look was in its block, whose steps and bits had to be decoded in turn.
+
+| change | gain by itself |
+| --- | --- |
+| A block has offsets of one width, searched by halves. Its bits lie apart, and are skipped eight bytes at a time. | 10,000 values in 22 runs: 45 to 27 ms dense, 38 to 16 sparse |
+| Only a scan first seeks the blocks of its two ends, which is a chain of misses. Others prefetch each level. | 1,000 values: 5.4 to 4.4 ms dense, 3.8 to 2.5 sparse. None for 10,000. |
+| Coverage is prefetched 32 queries ahead, and not 256 at once. | 10,000, dense: 26 to 22 ms |
+| The next word of a block is tried first. | It undoes the first change's cost to scans, which was a quarter. |
+| A union lies in large pages, and has no descriptor. | 10,000 in one of 19 MB: 1.9 to 1.55 ms, and the first time 5.9 to 1.8 |
+| A reader uses the union that writers have. | Absent values of a key being written cost what an attach's do. Present ones cost one more look. |
+| Not kept: searching 32 blocks in step; walking the fences in order; batches of 512 | None, or a loss |
+| Not kept: compiling for AVX2 | About a tenth, within the noise |
+
+Together, in ms of CPU. Each figure is one run, on a machine with a load of 80 to 130 on 32 cores. The first four rows ran in turn, and the last side by side.
+Dense runs have 2 million values each over 100 million rows, and sparse ones half a million over 800 million.
+
+| | 0.6.0 | before | after |
+| --- | --- | --- | --- |
+| 10,000 values in 22 dense runs | 1.7, as above | 53, 43, 45 | 23, 26, 25 |
+| in 22 sparse runs | | 36, 36, 37 | 15, 11, 16 |
+| 1,000 there | | 8.6, 8.7, 8.8 | 2.8, 2.4, 3.4 |
+| 10,000 that miss their union | | 3.7, 3.8, 3.9 | 1.3, 1.2, 1.4 |
+| `index_runs.py`, 150 million claims: a cycle | 0.99, 1.10, 0.90 | 2.25, 3.02, 1.74 | **1.59, 1.64, 1.29** |
+
+**Neither is back to 0.6.0.** The dense search reads half of the runs' 110 MB of coverage, so memory now limits it. Only skipping runs would reach 2 ms, and that takes a guide's 1.5 bytes a value.
+
+**The price** is half a byte for each word. In the first table of measures, unions now take 1.21, 0.70 and 0.21 bytes a value, and files 0.2 to 0.4 more. A key takes over 2 bytes until it is about 5% done, by arithmetic.
+Its other memory ended at 1,139 and 1,167 MiB, against 488. A spare table, kept for 15 s, was 514 of that, and the unions, which now count there, 40. We did not trace the other 125. Forty renewals leaked nothing.
 
 ## When the files do not fit
 
