@@ -60,7 +60,7 @@ class Machine:
         blobs, front, keeping = processes = [Peers(self.world, self) for _ in range(3)]
         self.handlers = blob_handlers(blobs)
         self.objects = open_objects(self.world.cluster, self.node, front)
-        self.spawn(keep(keeping))
+        self.spawn(keep(keeping, lambda name: asyncio.sleep(0, name in self.world.riding)))
         for peers, mean_seconds in zip(processes, (self.world.map_lag, self.world.map_lag, 0.5), strict=True):
             self.spawn(self._follow(peers.live, mean_seconds))
 
@@ -228,6 +228,8 @@ class World:
         """About how many seconds a process that is not a keeper takes to learn of a new map by itself."""
         self.loss = 0.0
         """The share of messages that are lost. Three times as many are slow."""
+        self.riding = set()
+        """The names of packs that still ride in the refs."""
         self.bugs = []
         self.watch = lambda: None
         """It is called right after each step by which the system could uncover an object."""

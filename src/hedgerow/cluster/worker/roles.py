@@ -177,15 +177,19 @@ async def run_keeper(
         return dict(zip(Peers.ranked(producer, bundlers()), (1, 8), strict=False)).get(me, 0)
 
     await when_available(watcher.check_disk)
-    keeping = keep(peers, lambda name: needs_no_copy(refs, engine, name))
+    keeping = keep(
+        peers, lambda name: needs_no_copy(refs, engine, name), lambda name: is_garbage(refs, engine, name)
+    )
     await asyncio.gather(keeping, collect(), remove_when_unused(live))
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
     """Whether it was never published as an object. A pack that still rides has yet to be."""
     (riding,) = await refs.get(records.PACK + name)
-    if riding and is_intact(name, riding.value):
-        return True
+    return bool(riding and is_intact(name, riding.value)) or await is_garbage(refs, engine, name)
+
+
+async def is_garbage(refs: Refs, engine: Engine | None, name: str) -> bool:
     return await was_unpublished(refs, name) or bool(engine and await was_left_out(engine, name))
 
 

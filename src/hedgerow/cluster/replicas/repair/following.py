@@ -25,12 +25,14 @@ from hedgerow.cluster.replicas.names import (
     epoch_at,
     epochs_of,
     joined,
+    ks_of,
     numbered,
+    slots_of,
     start_of,
 )
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import Census, unheard, within
-from hedgerow.cluster.replicas.repair.duties import era_of, positions, zone_positions
+from hedgerow.cluster.replicas.repair.duties import NOWHERE, era_of, positions, zone_positions
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
 from hedgerow.cluster.replicas.repair.messages import FEED, LIST, FeedPage, FeedRequest, ListRequest
 from hedgerow.cluster.replicas.stragglers import Stragglers
@@ -220,13 +222,16 @@ class Follower:
         return Census.of(self._map, pages) if self._are_enough(pages, whole) else None
 
     async def _fetch_scarce(self, census: Census) -> None:
+        def ours(entries: Entries, layout: Layout) -> Entries:
+            """Once zones are parted, an old row may lack ours. We can have stood in there only with a whole copy."""
+            at, entries = zone_positions(self._map, layout, self._me), within(self._map, layout, entries)
+            return numbered(entries[(ks_of(entries) == 1) | (at[slots_of(entries)] != NOWHERE)], at)
+
         async def fetch(offer: tuple[str, Entries]) -> None:
             id, entries = offer
-            ours = (
-                numbered(within(self._map, layout, entries), zone_positions(self._map, layout, self._me))
-                for layout in self._layouts()
+            lacking = await self._catalog.call(
+                Catalog.lacking, joined(ours(entries, it) for it in self._layouts())
             )
-            lacking = await self._catalog.call(Catalog.lacking, joined(ours))
             await self._fetcher.fetch(self._peers.live.node(id), lacking, set())
 
         await map_limited(fetch, census.scarce().items())

@@ -40,9 +40,14 @@ logger = logging.getLogger(__name__)
 
 
 async def keep(
-    peers: Peers, is_unpublished: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
+    peers: Peers,
+    is_unpublished: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False),
+    is_garbage: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False),
 ) -> None:
-    """Run until cancelled, from a fresh map. After any surprise, lost files included, begin with a new catalog."""
+    """Run until cancelled, from a fresh map. After any surprise, lost files included, begin with a new catalog.
+
+    Nobody misses what is unpublished. But a move may leave behind only garbage, which never will be published.
+    """
     if not (me := peers.live.me).storage:
         await asyncio.Event().wait()
     disk = Disk(me)
@@ -50,7 +55,7 @@ async def keep(
         try:
             with closing(CatalogThread()) as catalog:
                 followed = await catalog.open(disk, map := peers.live.map, me.id)
-                await Keeper(map, disk, peers, catalog, followed, is_unpublished).run()
+                await Keeper(map, disk, peers, catalog, followed, is_unpublished, is_garbage).run()
         except* Exception as errors:
             logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
             await asyncio.to_thread(disk.want_vanished)
@@ -68,6 +73,7 @@ class Keeper:
         catalog: CatalogThread,
         followed: Mapping[str, Cursor],
         is_unpublished: Callable[[str], Awaitable[bool]],
+        is_garbage: Callable[[str], Awaitable[bool]],
     ) -> None:
         self._disk = disk
         self._peers = peers
@@ -82,7 +88,7 @@ class Keeper:
         self._maker = Maker(disk, peers)
         self._fetcher = Fetcher(disk, peers, catalog, self._maker)
         self._follower = Follower(map, peers, catalog, self._fetcher, followed, self._whole)
-        self._mover = Mover(peers, catalog, self._maker, is_unpublished)
+        self._mover = Mover(peers, catalog, self._maker, is_garbage)
 
     async def run(self) -> None:
         await self._scan()

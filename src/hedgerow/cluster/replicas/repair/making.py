@@ -38,17 +38,20 @@ class Sighting:
     def is_leftover(self, map: Map, name: str) -> bool:
         """Whether too few can ever have had it for a put to end: it is torn, under way, or being deleted.
 
-        Of the zones that are not whole, at most f have lost anything.
+        Of the zones that are not whole, at most f have lost anything. A dead machine counts in every layout, since
+        the move that left it out passed what only it could complete.
         """
         if decoding(self.holdings):
             return False
+        dead = {it.id: it.zone for it in map.machines if it.storage and it.state == "dead"}
         for k in {1, *(k for held in self.holdings.values() for k, _ in held)}:
             empty = {id for id, held in self.holdings.items() if all(it.k != k for it in held)} - set(
                 self.traces
             )
             for layout in map.layouts_of(epoch_of(name)):
                 may_have, may_have_had = (
-                    len(unheard(map, layout, ids)) for ids in (empty, empty & self.whole)
+                    len(unheard(map, layout, ids) | {dead[id] for id in dead.keys() - ids})
+                    for ids in (empty, empty & self.whole)
                 )
                 if may_have >= k and may_have_had >= k + layout.f:
                     return False

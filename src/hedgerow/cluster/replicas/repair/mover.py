@@ -69,7 +69,7 @@ class Mover:
         peers: Peers,
         catalog: CatalogThread,
         maker: Maker,
-        is_unpublished: Callable[[str], Awaitable[bool]],
+        is_garbage: Callable[[str], Awaitable[bool]],
     ) -> None:
         self.walked = Walked()
         self.passed = start_of(0)
@@ -79,7 +79,7 @@ class Mover:
         self._live = peers.live
         self._catalog = catalog
         self._maker = maker
-        self._is_unpublished = is_unpublished
+        self._is_garbage = is_garbage
         self._placer = Placer(peers, maker)
         self._scans: dict[str, tuple[int, float]] = {}
         """Each keeper's count, and since when it has had that."""
@@ -127,7 +127,7 @@ class Mover:
 
         async def place(first: bytes) -> None:
             for name in sorted(await self._place(census.map, team, runs[first])):
-                if not await self._is_unpublished(name):
+                if not await self._is_garbage(name):
                     stuck.append(name)
             del runs[first]
             report()
