@@ -50,6 +50,24 @@ def test_a_repeated_restore_replaces_what_was_harmed(store, tmp_path, harm):  # 
     assert state(hedgerow.connect(new)) == state(store)
 
 
+def test_the_next_run_replaces_the_lost_files_of_one_that_stopped_at_its_end(store, tmp_path, monkeypatch):  # noqa: F811
+    async def stop(*_):
+        raise hedgerow.HedgerowError("killed")
+
+    store.backup(folder := tmp_path / "backup")
+    earlier = objects(folder)
+    cycle(store, "b")
+    with monkeypatch.context() as patch:
+        patch.setattr(CheckedObjects, "record", stop)
+        with pytest.raises(hedgerow.HedgerowError, match="killed"):
+            store.backup(folder)
+    for path in (new := set(objects(folder).values()) - set(earlier.values())):
+        path.unlink()
+    assert store.backup(folder).objects == len(new) > 0
+    hedgerow.restore(folder, tmp_path / "new")
+    assert state(hedgerow.connect(tmp_path / "new")) == state(store)
+
+
 def test_an_answer_of_large_objects_stops_early(tmp_path):
     async def read(size):
         held = FolderObjects(tmp_path)

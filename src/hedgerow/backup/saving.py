@@ -90,6 +90,7 @@ async def save(
         )
     if folder:
         await folder.join_loose()
+        await folder.record(refs)  # While it is untidy, or the last run's sums could vouch for this one.
     if cut is cut.original:  # The next run must not build on one that was amended.
         await refs.commit({}, {UNTIDY: None})
     return copier.copied()

@@ -73,7 +73,6 @@ def _back_up(session: Session, folder: Path, verify: bool, progress: Progress) -
 
         try:
             copied = _run(saving.save(source, refs, objects, objects.lacking, inspect, progress))
-            _run(objects.record(refs))
         except (InvalidInput, WrongStore) as error:
             raise type(error)(f"cannot back up to {folder}: {error}") from None
         found = _run(identity.read(refs))
