@@ -78,7 +78,8 @@ def test_the_two_runs_verify_just_what_one_does(verified):
     assert len(set(iter(runs.__next__, None))) >= 5
 
 
-def test_a_lost_part_that_is_newer_than_the_commit_that_names_it_is_not_missed():
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_lost_part_that_is_newer_than_the_commit_that_names_it_is_not_missed(is_lost):
     async def story(world, calls):
         lab = await aged(world)
         await lab.history.branch("slow")
@@ -104,11 +105,12 @@ def test_a_lost_part_that_is_newer_than_the_commit_that_names_it_is_not_missed()
             await lab.history.add("main", {f"n{step}": step})
         await collect(lab.other)
         assert (await check.check(lab.other.engine)).orphaned == 0
-        del world.objects.stored[part]
+        if is_lost:
+            del world.objects.stored[part]
         if not await interrupt(lab, calls):
             return None
         report = await check.check(lab.other.engine)
-        assert [it.object for it in report.findings] == [part]
+        assert ([it.object for it in report.findings], report.orphaned) == ([part] * is_lost, 0)
         return report.resumed
 
     runs = (simulate(0, lambda world, calls=calls: story(world, calls), SETTINGS) for calls in count(0, 40))

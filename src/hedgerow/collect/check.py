@@ -221,7 +221,7 @@ class _Check:
         self._earlier = earlier = await progress.load(self._engine.refs)
         report = self._report
         report.objects, report.short_of_copies, report.orphaned = earlier.counts
-        report.resumed, self._done = report.objects, earlier.counts
+        report.resumed, self._done, self._orphans = report.objects, earlier.counts, dict(earlier.orphans)
         for epoch in [epoch for epoch in self._segments if not self._is_due(epoch)]:
             del self._segments[epoch]
         self._await(set(earlier.packs) - await gone(self._engine, earlier.packs))
@@ -233,7 +233,8 @@ class _Check:
         if self._is_complete and not (
             self._report.findings or self._unrecorded.op_ids or self._index_failure
         ):
-            await progress.save(self._engine.refs, replace(left, counts=self._done, saved=time.time()))
+            left = replace(left, counts=self._done, saved=time.time(), orphans=progress.oldest(self._orphans))
+            await progress.save(self._engine.refs, left)
 
     async def _follow(self, what: str, follow: Callable[[], Awaitable[None]]) -> None:
         try:

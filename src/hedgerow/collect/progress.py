@@ -5,6 +5,7 @@ It is saved only while nothing is wrong. So a check that resumes meets every fin
 
 import time
 from contextlib import suppress
+from itertools import accumulate
 
 import msgspec
 
@@ -29,6 +30,18 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     segments: list[int] = []
     """What they link to in earlier epochs."""
     saved: float = 0
+    orphans: dict[int, bytes] = {}
+    """Their hashes, by epoch."""
+
+
+def oldest(orphans: dict[int, bytes]) -> dict[int, bytes]:
+    """As many as can be saved. A commit that is yet to be followed names no part that is much newer than itself."""
+    sizes = accumulate(len(orphans[epoch]) for epoch in sorted(orphans))
+    return {
+        epoch: orphans[epoch]
+        for epoch, size in zip(sorted(orphans), sizes, strict=True)
+        if size <= _MOST_BYTES // 4
+    }
 
 
 async def load(refs: Refs) -> Progress:
