@@ -65,7 +65,7 @@ def work(
     click.echo("LOAD ENDED")
     if not target.is_whole_within(settle):
         click.echo(f"The store is not whole after {settle} s: {target.status()}")
-    verdict = loads.judge()
+    verdict = loads.judge(target)
     click.echo(verdict)
     sys.exit(not verdict.clean)
 
@@ -82,14 +82,28 @@ def check(store: str, token: str | None, ca_file: str | None, record: Path) -> N
 
 @main.command()
 @load_options
-@click.option("--nodes", type=click.Choice([3, 5, 6, 9]), default=3, help="6 and 9 lie in three zones.")
+@click.option("--nodes", type=click.IntRange(3, 31), default=3)
+@click.option("--zones", type=click.IntRange(3), help="Declare so many. Default: each node is one.")
+@click.option("--upheavals", is_flag=True, help="Change machines, and lose whole minorities.")
+@click.option("--spares", default=2, help="How many more machines the upheavals may add.")
 @click.option("--loopback", is_flag=True, help="Use `hedgerow cluster up`: no partitions and no full disks.")
 @click.option("--only", multiple=True, help="A kind of fault, as the summary names it. Default: all.")
 @click.argument("folder", type=FOLDER)
-def run(nodes: int, loopback: bool, only: tuple[str, ...], folder: Path, **load: Any) -> None:
+def run(
+    nodes: int,
+    zones: int | None,
+    upheavals: bool,
+    spares: int,
+    loopback: bool,
+    only: tuple[str, ...],
+    folder: Path,
+    **load: Any,
+) -> None:
     """Start a cluster in a new FOLDER, inject faults under load, and check the record."""
-    if loopback and nodes > 5:
+    if loopback and nodes not in (3, 5):
         raise click.ClickException("--loopback takes 3 or 5 nodes")
+    if loopback + upheavals + bool(zones) > 1:
+        raise click.ClickException("give only one of --loopback, --upheavals and --zones")
     if not loopback:
         if not network.available():
             raise click.ClickException("this user cannot make network namespaces; try --loopback")
@@ -97,9 +111,14 @@ def run(nodes: int, loopback: bool, only: tuple[str, ...], folder: Path, **load:
         for lacking, package in injections.lacking_tools().items():
             click.echo(f"Leaving out '{lacking}', which needs {package}.")
     folder.mkdir(parents=True)
-    kind = LoopbackCluster if loopback else IsolatedCluster
-    with contextlib.closing(kind(folder.resolve() / "cluster", nodes)) as cluster:
-        verdict, summary = trial.run(cluster, folder, only, **load)
+    home = folder.resolve() / "cluster"
+    cluster = (
+        LoopbackCluster(home, nodes)
+        if loopback
+        else IsolatedCluster(home, nodes, zones or nodes, spares * upheavals)
+    )
+    with contextlib.closing(cluster):
+        verdict, summary = trial.run(cluster, folder, only, upheavals, **load)
     click.echo(f"{verdict}\n{summary}")
     sys.exit("\n".join(summary.failures[:3]) or (3 if summary.slow() or summary.holds else 0))
 

@@ -1,6 +1,7 @@
 """Clusters on this machine, and handles on their nodes. Nodes count from 1."""
 
 import contextlib
+import dataclasses
 import json
 import os
 import shutil
@@ -10,6 +11,7 @@ import sys
 import threading
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +41,13 @@ class Cluster(ABC):
         self.folder = folder
         self.nodes = list(range(1, size + 1))
         self.zones = zones or (5 if size == 5 else 3)
-        self.minority = self.zones // 2
+
+    @property
+    def minority(self) -> int:
+        return (self.zones - 1) // 2
+
+    @abstractmethod
+    def name(self, node: int) -> str: ...
 
     @abstractmethod
     def start(self, node: int) -> None: ...
@@ -52,6 +60,13 @@ class Cluster(ABC):
 
     def secrets(self, node: int) -> Path:
         return self.folder / "secrets"
+
+    def members(self) -> Target:
+        return self.target
+
+    def disks(self) -> list[tuple[int, Path]]:
+        """Each node's zone, which has the number of its first node, and its folder."""
+        return [(self.nodes[at % self.zones], self.data(node)) for at, node in enumerate(self.nodes)]
 
     def start_all(self) -> None:
         for node in self.nodes:
@@ -90,8 +105,8 @@ class Cluster(ABC):
 
     def leader(self) -> int | None:
         """The node that leads the journal, and so queues every merge."""
-        reports = zip(self.nodes, self.target.status()["nodes"], strict=False)
-        return next((node for node, report in reports if report["refs_leading"]), None)
+        leading = [report["name"] for report in self.target.status()["nodes"] if report["refs_leading"]]
+        return next((node for node in self.nodes if self.name(node) in leading), None)
 
     def elect(self, node: int) -> bool:
         """Pauses the journal's leaders in turn, until the lot falls on this node. Returns whether it has."""
@@ -125,8 +140,11 @@ class LoopbackCluster(Cluster):
     def start_all(self) -> None:
         _hedgerow("cluster", "up", self.folder, "--nodes", len(self.nodes), "--cores", 1)
 
+    def name(self, node: int) -> str:
+        return str(self._described()["nodes"][node - 1]["name"])
+
     def start(self, node: int) -> None:
-        _hedgerow("cluster", "start", self.folder, self._described()["nodes"][node - 1]["name"])
+        _hedgerow("cluster", "start", self.folder, self.name(node))
 
     def group(self, node: int) -> int:
         return int(self._described()["nodes"][node - 1]["pid"])
@@ -135,30 +153,52 @@ class LoopbackCluster(Cluster):
         return Path(self._described()["nodes"][node - 1]["data"])
 
 
+def _url(places: Iterable[int]) -> str:
+    return "hedgerow://" + ",".join(f"{address(place)}:{FIRST_PORT}" for place in places)
+
+
 class IsolatedCluster(Cluster):
     """Nodes set up as on separate machines: each has its own address, secrets and disk, which is in memory."""
 
-    def __init__(self, folder: Path, size: int, zones: int | None = None) -> None:
+    def __init__(self, folder: Path, size: int, zones: int | None = None, spares: int = 0) -> None:
+        """Clients call the `spares` too, so that a machine is asked before it has joined and after it has left."""
         super().__init__(folder, size, zones)
-        self.network = Network(size)
-        hosts = [address(node) for node in self.nodes]
-        options = ("--zones", self.zones, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT)
-        _hedgerow("cluster", "init", folder, *hosts, *options)
-        url = "hedgerow://" + ",".join(f"{host}:{FIRST_PORT}" for host in hosts)
-        secrets = folder / "secrets"
+        self.network = Network(size + spares)
+        self._places = range(1, size + spares + 1)
+        declared = ("--zones", self.zones) if self.zones < size else ()
+        options = (*declared, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT)
+        _hedgerow("cluster", "init", folder, *map(address, self.nodes), *options)
+        url, secrets = _url(self._places), folder / "secrets"
         self.target = Target(url, (secrets / "admin.token").read_text().strip(), str(secrets / "ca.pem"))
         self._groups: dict[int, int] = {}
         self._clocks: dict[int, Clock] = {}
-        for node in self.nodes:
-            disk = self.data(node).parent
-            shutil.copytree(secrets, disk.parent / "secrets")
-            shutil.copy(folder / "cluster.toml", disk.parent)
-            disk.mkdir()
+        self._names: dict[int, str] = {}
+        for place in self._places:
+            (disk := self.data(place).parent).mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", disk], check=True)
-        self.start_all()
+        for node in self.nodes:
+            self.install(node, address(node))
+
+    def install(self, node: int, name: str) -> None:
+        """Starts a machine with an empty disk, and a copy of the operator's folder."""
+        for folder in self.data(node).parent.iterdir():
+            shutil.rmtree(folder)
+        shutil.copytree(self.folder / "secrets", self.secrets(node), dirs_exist_ok=True)
+        shutil.copy(self.folder / "cluster.toml", self.secrets(node).parent)
+        self.nodes, self._names[node] = sorted({*self.nodes, node}), name
+        self.start(node)
+
+    def vacant(self) -> list[int]:
+        return [place for place in self._places if place not in self.nodes]
+
+    def members(self) -> Target:
+        return dataclasses.replace(self.target, url=_url(self.nodes))
+
+    def name(self, node: int) -> str:
+        return self._names[node]
 
     def start(self, node: int) -> None:
-        command = [*HEDGEROW, "node", str(self.folder / f"node{node}" / "cluster.toml"), address(node)]
+        command = [*HEDGEROW, "node", str(self.folder / f"node{node}" / "cluster.toml"), self.name(node)]
         env = os.environ | (self._clocks[node].environment if node in self._clocks else {})
         with open(self.folder / f"node{node}.log", "ab") as log:
             process = subprocess.Popen(

@@ -4,13 +4,15 @@ import os
 import secrets
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import audit.load
 import audit.report
-from faults import progress, report, workers
-from faults.client import Target
+from audit.recorder import Recorder
+from faults import clips, progress, report, workers
+from faults.client import Client, Target
 from faults.scenarios import Plan
 
 
@@ -30,14 +32,21 @@ class Loads(ThreadPoolExecutor):
     def merges_go_on(self) -> bool:
         return progress.merges_go_on(self._target, self.plan.bulk_trunk, self._own.done)
 
+    def read_back(self) -> None:
+        """Adds a read of all the audio to the record."""
+        with closing(Recorder(self._folder / f"read-back{time.time_ns()}.calls")) as recorder:
+            clips.read_back(self.plan, Client(self._target, recorder))
+
     def wait(self) -> None:
         self._own.result()
 
-    def judge(self) -> report.Verdict:
-        """The store must be idle, with every node up."""
+    def judge(self, members: Target) -> report.Verdict:
+        """The store must be idle, with every node up. `members` names those that it has now."""
         if self._audit:
-            audit.load.conclude(self._audit.result())
-        return judge(self._target, self._folder)
+            load = self._audit.result()
+            load.nodes = [node.url for node in members.nodes()]
+            audit.load.conclude(load)
+        return judge(members, self._folder)
 
 
 def judge(target: Target, folder: Path) -> report.Verdict:

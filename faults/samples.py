@@ -19,6 +19,9 @@ ROW = "row"
 NULL_VARIANT = 0
 WORD = 2**64
 PAYLOAD_WORDS = 4
+CLIPS = "clips"
+"""In the spaces whose names begin so, payloads have the sizes of audio."""
+CLIP_WORDS = (500, 16_000)
 OTHER_DIGEST = "digest() is not that of the scan"
 
 
@@ -41,7 +44,14 @@ def _values(column: str, numbers: Numbers, variants: Numbers) -> Numbers:
     return mix(mix(numbers) + variants + np.uint64(zlib.crc32(column.encode()) << 8))
 
 
-def _payloads(values: Numbers) -> pa.Array:
+def _clip(value: np.uint64) -> bytes:
+    least, most = CLIP_WORDS
+    return mix(value + np.arange(least + int(value) % (most - least), dtype=np.uint64)).tobytes()
+
+
+def _payloads(space: str, values: Numbers) -> pa.Array:
+    if f"/{CLIPS}" in space:
+        return pa.array(map(_clip, values), pa.binary())
     words = mix(np.add.outer(values, np.arange(PAYLOAD_WORDS, dtype=np.uint64)))
     fixed = pa.Array.from_buffers(pa.binary(8 * PAYLOAD_WORDS), len(values), [None, pa.py_buffer(words)])
     return fixed.cast(pa.binary())
@@ -55,7 +65,9 @@ def _spread(blocks: Sequence[tuple[Block, int]]) -> tuple[Numbers, Numbers]:
 def rows(space: str, blocks: Sequence[tuple[Block, int]]) -> pa.Table:
     numbers, variants = _spread(blocks)
     values = _values(ROW, numbers, variants)
-    return pa.table({"id": ids_of(space, numbers), "payload": _payloads(values), "n": numbers, ROW: values})
+    return pa.table(
+        {"id": ids_of(space, numbers), "payload": _payloads(space, values), "n": numbers, ROW: values}
+    )
 
 
 def keys(space: str, blocks: Sequence[tuple[Block, int]], producer: str, names: Sequence[str]) -> pa.Table:
@@ -133,7 +145,7 @@ def read(space: str, snapshot: Any) -> Reply:
         numbers = batch["n"].to_numpy()
         if not batch["id"].equals(ids_of(space, numbers)):
             flaws.add("a row has another's id")
-        if not batch["payload"].equals(_payloads(batch[ROW].to_numpy())):
+        if not batch["payload"].equals(_payloads(space, batch[ROW].to_numpy())):
             flaws.add("a row has another's payload")
         for name in names:
             present = batch[name].is_valid().to_numpy(zero_copy_only=False)

@@ -9,15 +9,21 @@ from typing import Any
 
 import msgspec
 
-from faults.clusters import Cluster, Stalled
+from faults import upheavals
+from faults.census import Census
+from faults.clusters import Cluster, IsolatedCluster, Stalled
 from faults.holds import logged_holds
+from faults.inquest import REPAIR_LIMIT_S
 from faults.loads import Loads
 from faults.nemesis import MAJORITY, PAIRS, Episode, Nemesis
 from faults.report import Verdict
 
 GAP_LIMIT_S = 3.0
 WARM_UP_S = 3.0
+BETWEEN_LOOKS_S = 2.0
 SEVERAL = "several at once or in a row"
+UNSEEN = ("flip objects", "truncate objects", "delete objects")
+"""Damage that `status` may not know of before a `check`."""
 
 
 class Summary(msgspec.Struct):
@@ -27,6 +33,7 @@ class Summary(msgspec.Struct):
     calls: int = 0
     failures: list[str] = []
     holds: list[str] = []
+    censuses: list[str] = []
 
     def add(self, other: "Summary") -> None:
         for mine, theirs in ((self.faults, other.faults), (self.aims, other.aims)):
@@ -35,13 +42,14 @@ class Summary(msgspec.Struct):
         self.calls += other.calls
         self.failures += other.failures
         self.holds += other.holds
+        self.censuses += other.censuses
 
     def slow(self) -> list[str]:
         """The kinds of fault on a single node that stopped merges for too long."""
         return [
             kind
             for kind, gaps in self.gaps.items()
-            if kind not in (SEVERAL, MAJORITY, *PAIRS)
+            if kind not in (SEVERAL, MAJORITY, *PAIRS, *upheavals.KINDS)
             and not kind.startswith("restart")
             and max(gaps) > GAP_LIMIT_S
         ]
@@ -57,7 +65,7 @@ class Summary(msgspec.Struct):
             f"{len(self.failures)} failures; gaps over {GAP_LIMIT_S} s with one node down: {self.slow()}"
         )
         lines += [f"{len(self.holds)} holds of the journal's loop", *(f"  {hold}" for hold in self.holds)]
-        return "\n".join(lines)
+        return "\n".join(lines + self.censuses)
 
 
 def _longest_gaps(episodes: list[Episode], gaps: list[tuple[float, float]]) -> list[float]:
@@ -94,13 +102,34 @@ def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> 
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
 
+def _unprotected(cluster: Cluster) -> tuple[Census, set[str]]:
+    """What is at risk in two looks at the disks, since one may catch a put half way."""
+    at_risk = Census(cluster.disks()).at_risk()
+    time.sleep(BETWEEN_LOOKS_S * bool(at_risk))
+    census = Census(cluster.disks())
+    return census, at_risk & census.at_risk()
+
+
+def _settled(cluster: Cluster) -> tuple[Census, list[str]]:
+    deadline, census = time.monotonic() + REPAIR_LIMIT_S, Census(cluster.disks())
+    while True:
+        time.sleep(BETWEEN_LOOKS_S)
+        earlier, census = census, Census(cluster.disks())
+        if not (violations := census.violations(earlier)) or time.monotonic() > deadline:
+            return census, violations
+
+
 def run(
-    cluster: Cluster, folder: Path, only: tuple[str, ...], with_audit: bool, **load: Any
+    cluster: Cluster, folder: Path, only: tuple[str, ...], with_upheavals: bool, with_audit: bool, **load: Any
 ) -> tuple[Verdict, Summary]:
     stalls = []
     cluster.wait_until_whole()
     with Loads(cluster.target, folder / "record", with_audit, **load) as loads:
-        nemesis = Nemesis(cluster, loads.plan, loads.merges_go_on, only)
+        nemesis = (
+            upheavals.Upheavals(cluster, loads, only)
+            if with_upheavals and isinstance(cluster, IsolatedCluster)
+            else Nemesis(cluster, loads.plan, loads.merges_go_on, only)
+        )
         time.sleep(WARM_UP_S)
         for step in (nemesis.run, loads.wait):
             try:
@@ -109,8 +138,15 @@ def run(
                 stalls.append(str(error))
             timeline = {"unix_minus_monotonic": time.time() - time.monotonic(), "episodes": nemesis.episodes}
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
-    verdict = loads.judge()
+    unchecked, at_risk = _unprotected(cluster)  # The inquest's `check` has them repaired.
+    verdict = loads.judge(cluster.members())
+    census, violations = _settled(cluster)
+    verdict.violations += violations
+    if not stalls and not any(it.kind in UNSEEN for each in nemesis.episodes for it in each.faults):
+        kept = (at_risk & census.readable) - nemesis.spoilt  # No `check` looks at spoilt garbage.
+        verdict.violations += unchecked.blame(1, kept, "were at risk while `status` said that none was")
     summary = _summarise(nemesis.episodes, verdict, stalls)
+    summary.censuses = [str(census)]
     summary.holds = logged_holds(cluster.folder)
     (folder / "summary.json").write_bytes(msgspec.json.encode(summary))
     return verdict, summary

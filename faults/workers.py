@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.recorder import Recorder
-from faults import record, scattered, scenarios
+from faults import clips, record, scattered, scenarios
 from faults.client import Client, Target
 from faults.record import Request
 from faults.scenarios import Actor, Contender, Plan
@@ -45,6 +45,9 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
         if number == 0:
             jobs += [pool.submit(scenarios.watch, next(actors)) for _ in range(client.node_count)]
             jobs.append(pool.submit(scenarios.collect, next(actors)))
+            jobs.append(pool.submit(clips.keep_reading, next(actors)))
+        if number == 0 or number >= plan.processes:
+            jobs.append(pool.submit(clips.keep_importing, next(actors)))
         for path in folder.glob(f"worker{predecessor}.calls"):
             # Some are left for the inquest, so that they lie unresolved through later faults and collections.
             jobs += [

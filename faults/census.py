@@ -1,0 +1,92 @@
+"""Tries the loss of every minority on what the disks hold, whatever `check` and `status` say."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
+
+from faults import fragments
+from faults.fragments import Fragment
+from hedgerow.storage.coding.pieces import Cut
+
+MOST_COST = 2.2
+LARGE_BYTES = 1 << 20
+LEAST_CODED_ZONES = 5
+SHOWN = 3
+
+
+class Census:
+    def __init__(self, disks: Iterable[tuple[int, Path]]) -> None:
+        """Each disk is a zone and a node's data folder."""
+        self._zones = set[int]()
+        self.held = defaultdict[str, list[tuple[int, Fragment]]](list)
+        """By name, the sound fragments, each with its zone."""
+        for zone, data in disks:
+            self._zones.add(zone)
+            for fragment in filter(Fragment.is_sound, fragments.on_disk(data)):
+                self.held[fragment.name].append((zone, fragment))
+        self._minority = (len(self._zones) - 1) // 2
+        self.readable = {name for name in self.held if self._survives(name, ())}
+
+    def _survives(self, name: str, lost: Collection[int]) -> bool:
+        left = {(it.k, it.number) for zone, it in self.held[name] if zone not in lost}
+        return any(count >= k for k, count in Counter(k for k, _ in left).items())
+
+    def at_risk(self) -> set[str]:
+        """The objects that some minority would take with it."""
+
+        def worst_losses(name: str) -> Iterator[tuple[int, ...]]:
+            holders = {zone for zone, _ in self.held[name]}
+            losses = itertools.combinations(holders, min(self._minority, len(holders)))
+            kinds = {(it.k, it.number if it.k > 1 else zone) for zone, it in self.held[name]}
+            are_alike = len(self.held[name]) == len(holders) == len(kinds) and len(dict(kinds)) == 1
+            return itertools.islice(losses, 1 if are_alike else None)
+
+        return {it for it in self.readable if not all(self._survives(it, lost) for lost in worst_losses(it))}
+
+    def _is_miscoded(self, name: str) -> bool:
+        """Each fragment takes part in a decoding."""
+        for k in {it.k for _, it in self.held[name]} - {1}:
+            found = list({it.number: it for _, it in self.held[name] if it.k == k}.values())
+            for first in range(0, len(found) * (len(found) >= k), k):
+                bodies = {it.number: it.body for it in (2 * found)[first : first + k]}
+                if not fragments.is_named(name, bytes(Cut(found[0].object_bytes, k).decode(bodies))):
+                    return True
+        return False
+
+    def cost(self) -> float:
+        """The disk that large objects take, over their size."""
+        large = [self.held[it] for it in self.readable if self.held[it][0][1].object_bytes >= LARGE_BYTES]
+        taken = sum(len(it.stored) for held in large for _, it in held)
+        return taken / max(sum(held[0][1].object_bytes for held in large), 1)
+
+    def violations(self, earlier: "Census | None" = None) -> list[str]:
+        """For a store that is idle, whole and collected."""
+        if earlier and (new := self.held.keys() - earlier.held.keys()):
+            return self.blame(6, new, "were written by an idle store")
+        found = [
+            *self.blame(1, self.at_risk(), "would not survive some minority"),
+            *self.blame(1, set(filter(self._is_miscoded, self.readable)), "decode to other bytes"),
+            *self.blame(6, self.held.keys() - self.readable, "have left fragments, too few to decode"),
+        ]
+        if len(self._zones) >= LEAST_CODED_ZONES and self.cost() > MOST_COST:
+            found.append(f"promise 6: large objects take {self.cost():.2f} times their size")
+        return found
+
+    def blame(self, promise: int, names: Collection[str], what: str) -> list[str]:
+        some = {
+            f"{name} {self._kind(name)}": sorted((zone, it.k, it.number) for zone, it in self.held[name])
+            for name in sorted(names)[:SHOWN]
+        }
+        return [f"promise {promise}: {len(names)} objects {what}. By zone, k and number: {some}"] * bool(
+            names
+        )
+
+    def _kind(self, name: str) -> str:
+        return next((repr(it.body[:16]) for _, it in self.held[name] if not it.number), "")
+
+    def __str__(self) -> str:
+        by_k = Counter(max(it.k for _, it in self.held[name]) for name in self.readable)
+        return (
+            f"objects by k: {dict(sorted(by_k.items()))}; large ones take {self.cost():.2f} times their size"
+        )
