@@ -161,6 +161,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [lightning](lightning.md) | A callback follows Lightning's trainer. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 | [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
+| [links](links.md) | Clients fetch linked audio, and absorbed bytes are rows of a hidden branch. | Stands |
 
 ## Testing and measuring
 
@@ -189,6 +190,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [one-machine-figures-of-0.5.0](one-machine-figures-of-0.5.0.md) | 0.5.0 against 0.4.0, the baseline and other stores, with every run. | Record |
 | [cost-of-the-corrections](cost-of-the-corrections.md) | The main job on 0.6.0, against 0.5.0. | Record |
 | [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
+| [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
 
 ## Replaced
 
