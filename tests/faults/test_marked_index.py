@@ -1,10 +1,12 @@
 """A zone's index on two marked nodes of three keeps racing imports apart, even after it is lost."""
 
+import asyncio
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
+from refs_rig import eventually
 
 from faults.clusters import LoopbackCluster
 from hedgerow.cluster.settings import ports, setup
@@ -43,7 +45,11 @@ def test_overlapping_imports_add_each_id_once(cluster):
             list(pool.map(write, jobs))
             return sum(pool.map(merge, jobs))
 
+    async def is_on_the_marked():
+        return {node: (cluster.data(node) / "index").exists() for node in MARKS} == MARKS
+
     added = race(range(0, 12, 2))
+    assert asyncio.run(is_on_the_marked())
     for node in filter(MARKS.get, MARKS):
         cluster.stop(node)
         shutil.rmtree(cluster.data(node) / "index")
@@ -53,4 +59,4 @@ def test_overlapping_imports_add_each_id_once(cluster):
     wanted = [f"s{number}" for number in range(17 * ROWS // 3 + ROWS)]
     assert sorted(store.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == sorted(wanted)
     assert added == len(wanted)
-    assert {node: (cluster.data(node) / "index").exists() for node in MARKS} == MARKS
+    asyncio.run(eventually(is_on_the_marked))  # Another node stands in for one whose restart takes over 5 s.
