@@ -44,6 +44,11 @@ So a simulator should use the real files' code, and its faults should outlast ev
 - With links, `backup` and `check` list every linked row.
 - The pause after a share of the index is lost grows with its values, as well as its rows.
 
+## Two seeds that fail
+
+Seeds 17 and 21 of `tests/simulation/test_shared_notes.py`, which are beyond the default ones, never answer one merge in 200 tries while calls are lost and processes crash. It lands once the faults stop, and both histories verify.
+In seed 17, over a third of the tries died while the index read the log, and others while `reverted._beginning` read old packs. We have not found what keeps the tries from building on each other.
+
 ## Read, and not reproduced
 
 - Two identical `cluster add --nodes` at once count as one. `retire` of a machine whose successor has yet to start cancels only the successor.
