@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 from replica_world import SMALL_PIECES, simulate
 from test_restarts import restart
@@ -14,7 +15,8 @@ from hedgerow.cluster.replicas.repair.messages import GIVE
 from hedgerow.storage.coding.keys import held_of
 
 
-def test_a_later_move_takes_away_nothing_that_a_dead_machine_could_complete():
+@pytest.mark.parametrize(("seed", "is_retired"), [(2, False), (4, True)])
+def test_a_later_move_takes_away_nothing_that_a_dead_machine_could_complete(seed, is_retired):
     async def story(world):
         [(name, data)] = (await filled(world, 1)).acknowledged.items()
         leaving, dead, *robbed = (world.machines[it.id] for it in world.placement.owners(name, 2))
@@ -27,13 +29,17 @@ def test_a_later_move_takes_away_nothing_that_a_dead_machine_could_complete():
         await world.add("f")
         world.retire(leaving.node.id)
         await asyncio.sleep(20)
+        if is_retired:
+            world.retire(dead.node.id)
+        else:
+            world.change(changes.marked, dead.node.id, is_dead=False)
+        await asyncio.sleep(20)  # It was back only for a moment.
         dead.start()
-        world.change(changes.marked, dead.node.id, is_dead=False)
         await world.until(world.has_moved)
         await asyncio.sleep(2 * world.map_lag + 0.1)
         assert await dead.objects.get(name) == data
 
-    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
+    simulate(seed, FIVE, story, SMALL_PIECES, is_coded=True)
 
 
 def test_a_move_does_not_pass_a_pack_that_is_stored_and_about_to_stop_riding():

@@ -21,6 +21,7 @@ from hedgerow.cluster.replicas.names import (
     joined,
     ks_of,
     names_of,
+    pack,
     slots_of,
 )
 from hedgerow.cluster.replicas.repair.duties import are_in_place, are_numbered_for, owners_of, zone_positions
@@ -32,17 +33,21 @@ PAGE_ENTRIES = 50_000
 def list_page(disk: Disk, request: ListRequest) -> ListPage:
     is_whole, slots = disk.is_whole(), np.frombuffer(request.slots, np.bool_)
     found, room, end = [], PAGE_ENTRIES, END
+
+    def asked(entries: Entries) -> Entries:
+        return distinct(entries[slots[slots_of(entries)] & (entries >= request.start)])
+
+    wanted = asked(pack(disk.wanted())).tobytes()
     with reading(disk.catalog) as catalog:
         for epoch in catalog.numbers(epoch_at(request.start), request.last_epoch):
-            entries = catalog.entries(epoch)
-            entries = distinct(entries[slots[slots_of(entries)] & (entries >= request.start)])
+            entries = asked(catalog.entries(epoch))
             if len(names := distinct(names_of(entries))) > room:
                 end = names[room : room + 1].tobytes()
                 found.append(entries[entries < end])
                 break
             found.append(entries)
             room -= len(names)
-        return ListPage(joined(found).tobytes(), end, catalog.saved_summary().version, is_whole)
+        return ListPage(joined(found).tobytes(), end, catalog.saved_summary().version, is_whole, wanted)
 
 
 def unheard(map: Map, layout: Layout, heard: Collection[str]) -> set[str]:
@@ -56,20 +61,26 @@ class Census(NamedTuple):
     held: dict[str, Entries]
     """By id, sorted."""
     end: bytes
+    wanted: Entries
 
     @classmethod
     def of(cls, map: Map, pages: Mapping[str, ListPage]) -> "Census":
         end = min((page.end for page in pages.values()), default=END)
         held = {id: entries_in(page.entries) for id, page in pages.items()}
-        return cls(map, {id: entries[entries < end] for id, entries in held.items()}, end)
+        wanted = joined(entries_in(page.wanted) for page in pages.values())
+        return cls(map, {id: it[it < end] for id, it in held.items()}, end, wanted[wanted < end])
 
     def untidy(self) -> Entries:
-        """The entries of each object that is not just as the last layout wants it."""
+        """The entries of each object that is not just as the last layout wants it.
+
+        Those that are only missed count too. What is left of them may be on a retiring machine that was not heard.
+        """
         layout, every = self.map.layout, joined(self.held.values())
         stray = [entries[~are_in_place(entries, layout, id)] for id, entries in self.held.items()]
         encodings, counts = _counted(every)
         short = encodings[counts != np.minimum(owners_of(encodings, layout.f), layout.width)]
-        return every[are_among(every, distinct(joined([*stray, short])), NAME)]
+        missed = self.wanted[~are_among(self.wanted, encodings, NAME)]
+        return joined([every[are_among(every, distinct(joined([*stray, short])), NAME)], missed])
 
     def scarce(self) -> dict[str, Entries]:
         """By id, the entries of each object that these machines do not cover in any one layout."""

@@ -38,20 +38,20 @@ class Sighting:
     def is_leftover(self, map: Map, name: str) -> bool:
         """Whether too few can ever have had it for a put to end: it is torn, under way, or being deleted.
 
-        Of the zones that are not whole, at most f have lost anything. A dead machine counts in every layout, since
-        the move that left it out passed what only it could complete.
+        Of the zones that are not whole, at most f have lost anything. Machines outside a layout count too, unless
+        they are given up: an earlier move may have passed what only a dead one could complete.
         """
         if decoding(self.holdings):
             return False
-        dead = {it.id: it.zone for it in map.machines if it.storage and it.state == "dead"}
+        zones, given_up = map.zones(), {it.id for it in map.machines if it.is_given_up}
         for k in {1, *(k for held in self.holdings.values() for k, _ in held)}:
             empty = {id for id, held in self.holdings.items() if all(it.k != k for it in held)} - set(
                 self.traces
             )
+            others = {zones[id] for id in zones.keys() - empty - given_up}
             for layout in map.layouts_of(epoch_of(name)):
                 may_have, may_have_had = (
-                    len(unheard(map, layout, ids) | {dead[id] for id in dead.keys() - ids})
-                    for ids in (empty, empty & self.whole)
+                    len(unheard(map, layout, ids) | others) for ids in (empty, empty & self.whole)
                 )
                 if may_have >= k and may_have_had >= k + layout.f:
                     return False

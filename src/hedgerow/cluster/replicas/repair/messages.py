@@ -47,6 +47,8 @@ class ListPage(msgspec.Struct):
     version: int
     """Of the map that the keeper followed when it listed them."""
     whole: bool
+    wanted: bytes
+    """The entries that it knows to be lost or damaged."""
 
 
 class Gift(msgspec.Struct):
