@@ -1,0 +1,45 @@
+# Faults while machines change, and a census of fragments
+
+**Problem.** The map, the mover and coding came, and the fault test stayed as it was. Its own payloads had 32 bytes, its nine nodes lay in three zones and so kept copies, no machine ever changed, and only the store's own `check` said whether an object was safe. A model that wrote none of the new code extended it.
+
+## The promises, and what holds the store to each
+
+| promise | demand |
+| --- | --- |
+| The six that [the fault test](../faults/README.md) had | Unchanged, and now with audio. |
+| Any minority may be lost, also in a move, a repair or a collection. | A largest one loses its disks, and the rest give back all the audio. The census tries every minority. |
+| Damaged fragments within a minority cost no answer, and are mended. | Objects are left with exactly k sound fragments. |
+| `status` counts any shortfall. | A census before the last `check`. |
+| Audio takes 2.2 times its size, and garbage does not pile up. | The census, and no orphan after two idle collections. |
+| Machines change under load. No other node restarts, and the retired exit. | Within 120 s of the last fault. |
+| Merge p99 within 1 s in a change; even disks; dead machines made good; changes in declared zones | **Not checked here.** |
+
+## Choices
+
+- **The census has its own parser,** written from the format. The store's reader and `coverage` would agree with their own mistakes. Only the codec is shared.
+- **Upheavals are a mode of their own.** The other faults leave unread damage on one minority, so to take another whole minority would exceed the promise.
+- **Nodes are no longer declared zones,** since users' are not by default. `--nodes 9 --zones 3` is the former run of nine.
+
+## Every run
+
+All but 704 and 705 were upheavals. Seeds 701 and 702 were run again after the fixes. Each had four or five cores, mostly shared with another run, at a load average of up to 140. The load lasted 130 to 240 s.
+
+| seed | main | nodes | faults | calls | longest gap | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 701 | `2b1d08ba` | 3, 4, 5, 4 | 21 | 31,969 | 18.7 s, all killed | **Failed:** A, B, C and D |
+| 702 | `2b1d08ba` | 5, 7, three replaced | 28 | 27,847 | 1.2 s | **Failed:** A and B |
+| 703 | `b35d3132`, with A fixed | 3, 9, one replaced, 5 | 32 | 18,284 | 3.3 s | Clean |
+| 701 | `38eeb974` | 3, 4, 5, 4 | 14 | 18,397 | 73 s, all killed | **Failed:** E. No violation. |
+| 704 | `344fd3a9`, its C one commit older | 5, with the audit | 58 | 26,674 | 2.4 s | Clean |
+| 705 | `344fd3a9` | 9 | 37 | 25,124 | 11.2 s: F | Clean |
+| 702 | `64f50329` | 5, 7, three replaced after the load | 19 | 28,734 | 1.1 s | Clean |
+| 706 | `5045fda2` | 9, 5, 6, with minorities lost | 18 | 16,775 | 2.9 s | Clean |
+
+From five machines, large objects took 2.01 to 2.06 times their size. No run lost a byte or gave a wrong answer. Fifteen nodes were not run.
+
+- **A.** An idle cluster wrote for ever: [a former bundler](bugs/a_former_bundler_rewrites_a_bundle_for_ever.md). The census first took its objects, caught half written or half deleted, for ones that lacked copies. It now says that the store is writing. Fixed.
+- **B.** Two and four orphans outlasted two collections. Garbage that an old disk or a move brings back was found only by lot. That this was their cause is likely, and not proved. Since `38eeb974`, the first collection after a start or a change lists every epoch.
+- **C.** Five machines that became four kept k = 2, with f = 1, and not three copies. Fixed.
+- **D.** The checker's own error, it seems. It blamed `status` for 34 objects that were a fragment short after it had spoilt fragments, and that the keepers later mended. `check` skips garbage that is being kept, so nothing need have seen such damage. What the 34 were was not confirmed. Objects that the test spoilt are now left out of that one demand, and stay in the last census.
+- **E.** After all five nodes were killed, their processes took 53 to 62 s to come up, and ten calls timed out. The election took 0.3 s once the last was up. Another run's final reads had begun on the same cores just then, and the same faults had cost 18.7 s before. So it was probably starvation, which was not proved.
+- **F.** Four nodes were hit, among them all three holders of one share of the index. That is [the known trade](index-shares.md).
