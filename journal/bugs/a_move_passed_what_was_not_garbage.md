@@ -11,3 +11,5 @@ A move's end bars the retiring machines, so to pass an object is to delete what 
 A harmless bug lay beside these. While the zones of 0.6.0 were being parted, a machine that caught up made fragments for "no position" in the old rows, with the number 255.
 
 The tests are in `tests/simulation/test_seams_of_moves.py`.
+
+One more case lost no data, but ended a move with an object a fragment short. The mover presumes that all silent owners have their fragments, but for as many as there are spares. It counted a zone as the one without, although a stand-in there had shown its fragment. So it presumed one on a machine that had missed the put. Such zones are now left out. The storms start a successor with its move, so it catches up, which hid the gap. A real successor is whole before it is admitted, as in this case's test in `test_traps_of_moves.py`.

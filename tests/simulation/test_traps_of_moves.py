@@ -13,6 +13,7 @@ from hedgerow.cluster.map import changes, coverage
 from hedgerow.cluster.map.first import machine_of
 from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
 from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
@@ -410,3 +411,29 @@ def test_a_move_passes_what_only_a_dead_machine_could_complete_and_its_return_me
         assert await asker.objects.get(name) == data
 
     simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
+
+
+def test_a_stand_in_for_one_silent_machine_vouches_for_no_other():
+    async def story(world):
+        await world.start()
+        while True:
+            name = object_name(1, data := world.random.randbytes(300))
+            first, second, *_, spare = world.map.layout.row(slot_of(name))
+            if first == "a":
+                break
+        for id in first, second:
+            await world.machines[id].crash()
+        await world.machines["a2"].objects.put(name, data)
+        assert world.machines["a2"].held() and world.machines[spare].held()
+        await world.machines[spare].crash()
+        new = world.make_machine(spare + "2")
+        world.change(changes.succeeded, spare, machine_of(new.node))
+        new.start()
+        await world.until(new.is_whole)
+        world.change(changes.admitted, [new.node.id])
+        await world.until(world.has_moved)
+        await asyncio.sleep(20)
+        held = {id: coverage.Report([*map(held_of, it.held_keys())]) for id, it in world.machines.items()}
+        assert coverage.coverage(world.map, 1, held).state == "covered"
+
+    simulate(0, "a a2 b c d e f g", story, SMALL_PIECES, is_coded=True)

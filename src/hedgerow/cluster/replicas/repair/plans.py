@@ -68,6 +68,7 @@ def _presumed(map: Map, name: str, holdings: Holdings) -> dict[str, Collection[H
     """As many fragments as the machines that are away must have, or must make again before they count as whole.
 
     An object with one encoding was covered by it in some layout, so no more zones lack it than that has spares.
+    A zone with a stand-in cannot be one of those that lack it.
     Without this, to replace one of several dead machines would recode every object.
     """
     slot, zones, ks = slot_of(name), map.zones(), {k for held in holdings.values() for k, _ in held}
@@ -79,6 +80,7 @@ def _presumed(map: Map, name: str, holdings: Holdings) -> dict[str, Collection[H
         if any((id in it.machines) != (id in map.layout.machines) for it in map.layouts)
     }
     kept = set.intersection(*(set(enumerate(layout.row(slot))) for layout in map.layouts))
-    away = [(at, id) for at, id in sorted(kept) if id not in holdings and zones[id] not in changed]
+    known = changed | {zones[id] for id, held in holdings.items() if held}
+    away = [(at, id) for at, id in sorted(kept) if id not in holdings and zones[id] not in known]
     spares = max(0, *(layout.width - k - layout.f for layout in map.layouts))
     return {id: [Held(k, at)] for at, id in away[spares:]}
