@@ -437,3 +437,18 @@ def test_a_stand_in_for_one_silent_machine_vouches_for_no_other():
         assert coverage.coverage(world.map, 1, held).state == "covered"
 
     simulate(0, "a a2 b c d e f g", story, SMALL_PIECES, is_coded=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is whole until both are given up")
+def test_a_machine_is_replaced_beside_a_dead_one_though_all_the_others_have_restarted():
+    async def story(world):
+        storm = await filled(world, 2)
+        await storm.destroy("a b")
+        for machine in storm.machines[2:]:
+            await machine.crash()
+            machine.start()
+        world.change(changes.marked, "a", is_dead=True)
+        world.replace("b", "b2")
+        await world.until(world.has_moved, 40)
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
