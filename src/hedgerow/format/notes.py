@@ -17,7 +17,7 @@ class Standing(NamedTuple):
 
     op_id: str
     """That of the revert, or empty if that was undone."""
-    merged_at: int = ANY_TIME
+    merged_at: float = ANY_TIME
     """In seconds, no earlier than the merged commit's time."""
     earlier: tuple[tuple[str, str], ...] = ()
     """Each commit that undid a revert of it and was itself reverted, with that revert's op id."""

@@ -52,7 +52,7 @@ class Subtree(NamedTuple):
     node: Pointer
     depth: int
     """That of the commit that stored it, which is among the first parents of all that have it."""
-    merged_at: int
+    merged_at: float
     """The latest of its `Standing` notes', or 0."""
 
 

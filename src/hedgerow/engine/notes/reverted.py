@@ -104,7 +104,7 @@ async def note_revert(
     if len(commit.parents) > 1:
         ours = await _standing(draft.target, entry := f"{commit.parents[1]} {commit_id}")
         if draft.written or not ours.op_id:  # A repeat that undoes nothing is not the one to revert.
-            changes[entry] = Standing(op_id, math.ceil(commit.time.timestamp()), ours.earlier)
+            changes[entry] = Standing(op_id, commit.time.timestamp(), ours.earlier)
     for producer in draft.changed or [NO_PRODUCER]:  # Whoever may undo those values may keep them undone.
         draft.supersede(producer, only_if=changes)
     if entries := tuple(entry for entry, note in changes.items() if note.op_id):
