@@ -72,6 +72,9 @@ def up(
         local.move_to(host)
     if waiting_for := local.start_all():
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
+    map = current_map(folder)  # A retired node may serve for a moment, until it hears.
+    if {it.id for it in map.machines if it.state == "retired"} & {node.id for node in local.cluster.nodes}:
+        local.follow(map)
     return local.describe(local.pids())
 
 
