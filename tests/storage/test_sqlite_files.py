@@ -83,6 +83,8 @@ def test_a_writer_whose_locks_go_in_mid_write_still_keeps_others_out_and_is_name
     )
 
     def interrupted(db, spelled):
+        if not path.samefile(db.execute("PRAGMA database_list").fetchall()[0][2]):
+            return commit_all(db, spelled)
         db.execute("BEGIN IMMEDIATE")
         drop_sqlites_locks(path)
         said.append(elsewhere(path, rival))
@@ -91,6 +93,8 @@ def test_a_writer_whose_locks_go_in_mid_write_still_keeps_others_out_and_is_name
 
     monkeypatch.setattr(sqlite_commits, "commit_all", interrupted)
     put(refs, {"b": b""})
+    put(other := SqliteRefs(path.parent.with_name("refs.sqlite")), {"c": b""})  # as an earlier test's may
+    other.disconnect()
     assert f"locked by process {os.getpid()}" in said[0]
     assert keys(refs) == ["a", "b"]
 
