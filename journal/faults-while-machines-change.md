@@ -34,6 +34,7 @@ All but 704 and 705 were upheavals. Seeds 701 and 702 were run again after the f
 | 705 | `344fd3a9` | 9 | 37 | 25,124 | 11.2 s: F | Clean |
 | 702 | `64f50329` | 5, 7, three replaced after the load | 19 | 28,734 | 1.1 s | Clean |
 | 706 | `5045fda2` | 9, 5, 6, with minorities lost | 18 | 16,775 | 2.9 s | Clean |
+| 701, on nine cores of its own | `e23ecb23` | from 3, with minorities lost | 31 | 40,409 | 12.6 s | Clean |
 
 From five machines, large objects took 2.01 to 2.06 times their size. No run lost a byte or gave a wrong answer. Fifteen nodes were not run.
 

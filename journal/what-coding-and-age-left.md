@@ -29,6 +29,8 @@ A model that had written none of it read each part, and built cases on the real 
 | Links | [A copy with equal digests sent no audio](bugs/links-taken-for-audio.md). |
 
 So a simulator should use the real files' code, and its faults should outlast every timeout.
+A second reader found [two more losses in the mover](bugs/a_move_passed_what_was_not_garbage.md), one of them opened by a first reader's fix, and a third found a move that ended a fragment short. So more may remain there.
+The storms' `World.replace` still skips a successor's real way of joining, which hid that last one, and no storm has changed machines that share a zone in the middle of a move.
 
 ## Slower than 0.6.0
 
@@ -54,4 +56,5 @@ In seed 17, over a third of the tries died while the index read the log, and oth
 - Two identical `cluster add --nodes` at once count as one. `retire` of a machine whose successor has yet to start cancels only the successor.
 - `check`'s rebuild of the index skips a holder that is still copying.
 - With declared zones, a zone has two votes while its voter changes, for up to 5 s. A failure then can stop the cluster, but loses nothing.
+- If a largest minority loses its disks while one more machine is marked dead, objects that only it has are called absent until it returns.
 - A founder with an empty disk waits, if its own cluster file names no other living node.
