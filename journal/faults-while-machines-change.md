@@ -44,3 +44,16 @@ From five machines, large objects took 2.01 to 2.06 times their size. No run los
 - **D.** The checker's own error, it seems. It blamed `status` for 34 objects that were a fragment short after it had spoilt fragments, and that the keepers later mended. `check` skips garbage that is being kept, so nothing need have seen such damage. What the 34 were was not confirmed. Objects that the test spoilt are now left out of that one demand, and stay in the last census.
 - **E.** After all five nodes were killed, their processes took 53 to 62 s to come up, and ten calls timed out. The election took 0.3 s once the last was up. Another run's final reads had begun on the same cores just then, and the same faults had cost 18.7 s before. So it was probably starvation, which was not proved.
 - **F.** Four nodes were hit, among them all three holders of one share of the index. That is [the known trade](index-shares.md).
+
+## After the last fixes
+
+Three runs of 150 s on `13b8fcfd`, side by side, each on cores of its own.
+
+| seed | nodes | faults | calls | result |
+| --- | --- | --- | --- | --- |
+| 811 | 15, upheavals | 66 | 36,495 | **Failed** |
+| 812 | 5, with the audit | 31 | 27,835 | Clean |
+| 813 | 5, upheavals | 33 | 30,196 | Clean, with a gap of 27 s during a retirement |
+
+**811 is open.** Every answer was right, but one object was left with three fragments at k = 4. Nine nodes called it `beyond_repair`, so `spare_failures` was still 0 after 120 s, and the collections did not free it.
+It is probably a put that was torn, and then lost more fragments with a minority's disks. That it was never acknowledged is not proved: an acknowledged one has eleven, and may lose seven.
