@@ -13,7 +13,7 @@ from corpora import jsonl, wav, write
 
 import hedgerow
 from hedgerow import InvalidInput, Store
-from hedgerow.corpus import Options, attach_file, chunks, known
+from hedgerow.corpus import Options, attach_file, known
 from hedgerow.corpus.formats import parquet as reader
 from hedgerow.corpus.model import Reading
 
@@ -142,15 +142,6 @@ def test_a_restored_row_brings_back_no_old_place_or_spelling(lab):
     with pytest.raises(InvalidInput, match="spell the column 'Text'"):
         lab.load({"t.csv": files["t.csv"].replace("text", "Text")}, restore=True)
     assert lab.load(files, restore=True)["a"].get("payload_start") is None
-
-
-def test_an_absent_field_is_cleared_however_long_the_file(lab, monkeypatch):
-    monkeypatch.setattr(chunks, "CHUNK_ROWS", 2)
-    lab.load({"t.jsonl": jsonl(*({"id": id, "note": "old"} for id in "abcd"))})
-    rows = lab.load(
-        {"t.jsonl": jsonl({"id": "a", "note": "new"}, *({"id": id} for id in "bcd"))}, replace=True
-    )
-    assert [rows[id]["note"] for id in "abcd"] == ["new", None, None, None]
 
 
 def test_an_id_of_its_own_overwrites_no_row_that_shares_its_clip(lab):

@@ -6,6 +6,7 @@ import json
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
+from functools import cache
 from itertools import chain, groupby, repeat
 from pathlib import Path
 from typing import Any
@@ -122,7 +123,12 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
         names.append(name)
         columns.append(column)
     audio, defaults = [row.audio for row in rows], [row.defaults for row in rows]
-    return Chunk(pa.table(columns, names), audio, file, lines, untyped, defaults=defaults * any(defaults))
+    chunk = Chunk(pa.table(columns, names), audio, file, lines, untyped, defaults=defaults * any(defaults))
+    if reading.corrected and any(row.said for row in rows):
+        chunk = replace(chunk, said=[row.said for row in rows])
+    if reading.corrected and min(map(len, records)) < len(written):
+        return replace(chunk, omitted=list(map(cache(frozenset(written).difference), map(tuple, records))))
+    return chunk
 
 
 def _as_text(value: object, quote: bool) -> str | None:
@@ -210,7 +216,7 @@ def _to_array(
 
 def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
     """Applies --type, and renames columns whose names the store reserves."""
-    columns, partitions = {"id": chunk.table.column(0)}, set[str]()
+    columns, stored = {"id": chunk.table.column(0)}, dict[str, str]()
     _count_columns(chunk.table.column_names[1:], chunk.file, reading)
     for written, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
         forced = reading.options.types.get(written)
@@ -235,9 +241,19 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
         if name in columns:
             raise InvalidInput(f"{chunk.file}: two columns are named {name!r}; use --type {written}=skip")
         columns[name] = column if forced is None else force_type(column, written, forced, chunk)
-        if written in chunk.partitions:
-            partitions.add(name)
-    return replace(chunk, table=pa.table(columns), partitions=frozenset(partitions))
+        stored[written] = name
+
+    @cache
+    def renamed(names: frozenset[str]) -> frozenset[str]:
+        return frozenset(stored[name] for name in names if name in stored)
+
+    return replace(
+        chunk,
+        table=pa.table(columns),
+        partitions=renamed(chunk.partitions),
+        defaults=list(map(renamed, chunk.defaults)),
+        omitted=list(map(renamed, chunk.omitted)),
+    )
 
 
 def _as_on_branch(name: str, chunk: Chunk, reading: Reading) -> str:

@@ -9,8 +9,6 @@ from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 
-import pyarrow as pa
-
 from hedgerow.corpus import dumps, id_columns, partitions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
@@ -89,7 +87,6 @@ class Corpus:
                 id_columns.require_new(source, self._reading_of(source, final=False), held)
         self._types = Types(options.types, held)
         self._total = 0
-        self._given: dict[str, dict[str, None]] = {}  # under --replace, the columns of each file
         self._tables: dict[str, str] = {}  # the formats of the files whose columns are free, as a dump's are
         self.has_audio = False
         self._kept: list[Chunk | Problem] | None = []
@@ -105,9 +102,6 @@ class Corpus:
                 if not naming.confirm(item, options.prefix_for(Path(item.file))):
                     raise Renamed
                 self._types.observe(item)
-                if corrects and not keys:
-                    given = (name for name in item.table.column_names if name not in item.places)
-                    self._given.setdefault(item.file, {}).update(dict.fromkeys(given))
                 self.known.enter(item)
                 repeats.enter(item)
                 has_rows = True
@@ -185,18 +179,11 @@ class Corpus:
     def __iter__(self) -> Iterator[Chunk | Problem]:
         for item in self._again(final=True):
             self._reading.used.clear()
-            yield item if isinstance(item, Problem) else self._types.conform(self._filled(item))
+            yield item if isinstance(item, Problem) else self._types.conform(item)
 
     def preview(self) -> Iterable[Chunk | Problem]:
         """The first pass again, for a check that must come before any write."""
         return self._again(final=False)
-
-    def _filled(self, chunk: Chunk) -> Chunk:
-        """An absent field clears its column, however far away the lines lie that have it."""
-        table, present = chunk.table, set(chunk.table.column_names)
-        for name in (name for name in self._given.get(chunk.file, ()) if name not in present):
-            table = table.append_column(name, pa.nulls(len(table)))
-        return replace(chunk, table=table)
 
     def _again(self, final: bool) -> Iterable[Chunk | Problem]:
         return self._read(final) if self._kept is None else self._kept

@@ -1,4 +1,4 @@
-"""What `--replace` sends. It changes the columns that a file gives, and a null clears one.
+"""What `--replace` sends. It changes the columns that a line gives, and a null clears one.
 
 A line that names audio gives the payload and its place by itself. One that names none gives its cells as they are,
 and may not change those that place its row.
@@ -14,12 +14,13 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.column_names import is_key_column
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS
 from hedgerow.corpus import places
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.corpus import Corpus
 from hedgerow.corpus.durations import seconds_of
 from hedgerow.corpus.held import Held
-from hedgerow.corpus.model import Chunk, Options, Problem
+from hedgerow.corpus.model import BadRow, Chunk, Options, Problem
 from hedgerow.corpus.names import (
     OWN_KEYS,
     PART_COLUMNS,
@@ -33,6 +34,7 @@ from hedgerow.corpus.names import (
     is_text_column,
 )
 from hedgerow.corpus.payloads import digests
+from hedgerow.corpus.supervisions import are_lhotses, completed, said_columns
 from hedgerow.corpus.times import is_time, times_of
 from hedgerow.errors import InvalidInput
 
@@ -103,23 +105,59 @@ def without_guesses(
         yield from replace(item, audio=audio).without(causes)
 
 
-def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
-    """A format's defaults are for new rows. Those by which audio is cut go with that audio too."""
+def as_given(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
+    """Each row with just the columns that its own line gives, whatever the other lines have.
+
+    A format's defaults are for new rows. Those by which audio is cut go with that audio too.
+    """
+    none = frozenset[str]()
     for item in items:
-        if isinstance(item, Problem) or not any(item.defaults):
+        if isinstance(item, Problem) or not (item.omitted or any(item.defaults)):
             yield item
             continue
-        ids, groups = item.ids(), dict[frozenset[str], list[int]]()
-        known = held.knows(ids)
+        ids, groups = item.ids(), dict[tuple[frozenset[str], frozenset[str]], list[int]]()
+        known = held.knows(ids) if any(item.defaults) else ()
         for row, sample in enumerate(ids):
-            groups.setdefault(item.defaults[row] if sample in known else frozenset(), []).append(row)
-        for names, rows in groups.items():
-            part = item.take(rows)
-            omitted = {name for name in part.table.column_names if folded(name) in names}
-            places = {name for name in omitted if folded(name) in PART_COLUMNS}
-            yield replace(
-                part, table=part.table.drop_columns(list(omitted - places)), places=part.places | places
-            )
+            omitted = item.omitted[row] if item.omitted else none
+            groups.setdefault((omitted, item.defaults[row] if sample in known else none), []).append(row)
+        for (omitted, defaults), rows in groups.items():
+            places = {name for name in defaults if folded(name) in PART_COLUMNS}
+            part = item.take(rows).lacking(omitted | (defaults - places))
+            yield replace(part, places=part.places | places)
+
+
+def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
+    """A cut's columns of words are made of all its supervisions, so each needs what it omits."""
+    for item in items:
+        if isinstance(item, Problem) or not any(item.said):
+            yield item
+            continue
+        table, ids, causes = item.table, item.ids(), {}
+        names = {
+            name: column
+            for name in (*SAID_COLUMNS, "supervisions")
+            if (column := chosen_column(table.column_names, name))
+        }
+        theirs = held.last_seen(ids, list(names.values()))
+        cells = {name: table[column].to_pylist() for name, column in names.items()}
+        for row in (row for row, sample in enumerate(ids) if item.said[row] and sample in theirs):
+            old = {name: theirs[ids[row]].get(column) for name, column in names.items()}
+            try:
+                whole = completed(item.said[row], old.pop("supervisions", None), old)
+            except BadRow as error:
+                causes[row] = str(error)
+                continue
+            if "supervisions" in names and are_lhotses(cells["supervisions"][row]):
+                new = said_columns(whole) | {"supervisions": whole}
+                for name in names:
+                    cells[name][row] = new[name]
+        for name, column in names.items():
+            kind = table[column].type
+            if name == "supervisions" or kind == pa.string():  # It has another type only if no line gives it.
+                table = table.set_column(
+                    table.column_names.index(column), column, pa.array(cells[name], kind)
+                )
+        yield from replace(item, table=table).without(causes)
 
 
 def require_same_spelling(corpus: Corpus, columns: Collection[str], held: Held) -> None:

@@ -184,6 +184,9 @@ class Row(msgspec.Struct, gc=False):
     defaults: frozenset[str] = (
         frozenset()
     )  # the fields that hold its format's default, since its line omits them
+    said: Sequence[
+        dict[str, Any]
+    ] = ()  # in a correction, a cut's supervisions, less the words that they omit
 
 
 @dataclass(frozen=True)
@@ -200,6 +203,8 @@ class Chunk:
         frozenset()
     )  # the columns that were added to say where each row is in its payload
     defaults: Sequence[frozenset[str]] = ()  # those of each `Row`, or none at all
+    omitted: Sequence[frozenset[str]] = ()  # in a correction, the columns of which each row says nothing
+    said: Sequence[Sequence[dict[str, Any]]] = ()  # that of each `Row`, or none at all
     partitions: frozenset[str] = frozenset()  # the columns that come from the names of folders
     origins: Sequence[
         Span | None
@@ -212,21 +217,15 @@ class Chunk:
         return len(self.lines)
 
     def __getitem__(self, rows: slice) -> Chunk:
-        audio, lines, guesses = self.audio[rows], self.lines[rows], self.guesses[rows]
-        table, defaults, origins = self.table[rows], self.defaults[rows], self.origins[rows]
-        return replace(
-            self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults, origins=origins
-        )
+        return self._part(self.table[rows], lambda each: each[rows])
 
     def take(self, rows: list[int]) -> Chunk:
-        audio, lines = [self.audio[row] for row in rows], [self.lines[row] for row in rows]
-        guesses = self.guesses and [self.guesses[row] for row in rows]
         table = self.table.take(pa.array(rows, pa.int64()))
-        defaults = self.defaults and [self.defaults[row] for row in rows]
-        origins = self.origins and [self.origins[row] for row in rows]
-        return replace(
-            self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults, origins=origins
-        )
+        return self._part(table, lambda each: each and [each[row] for row in rows])
+
+    def _part(self, table: pa.Table, pick: Callable[[Any], Any]) -> Chunk:
+        by_row = ("audio", "lines", "guesses", "defaults", "omitted", "said", "origins")
+        return replace(self, table=table, **{name: pick(getattr(self, name)) for name in by_row})
 
     def without(self, causes: Mapping[int, str]) -> Iterator[Chunk | Problem]:
         """Turns these rows into problems."""

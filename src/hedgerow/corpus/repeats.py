@@ -11,7 +11,6 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.json_values import to_json
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Chunk, Problem, Reading
-from hedgerow.corpus.names import folded
 from hedgerow.errors import InvalidInput
 
 STRAY_SHARE = 0.01  # of rows that may contradict an earlier one about the same clip; they are reported singly
@@ -74,7 +73,9 @@ class Repeats:
                     nulls = {name for name, cell in cells.items() if cell is None}
                     absent = nulls & {"payload", *item.places} if by_column else nulls
                     if sample in known:  # It does not get its format's defaults.
-                        absent |= {name for name in nulls if folded(name) in item.defaults[row]}
+                        absent |= nulls & item.defaults[row]
+                    if item.omitted:
+                        absent |= item.omitted[row]
                     said = {name: _digest(cell) for name, cell in cells.items() if name not in absent}
                     if firsts.add(sample, [place, said]):
                         continue

@@ -82,7 +82,8 @@ class Stamp:
 
     def row(self, sample: object, record: dict[str, Any], audio: Audio, line: int, reading: Reading) -> Row:
         """Takes the columns out of a JSON record. Their values are decoded by `reading.exact` later."""
-        fields = {name: record.pop(self.written(name), None) for name in self.types}
+        given = [name for name in self.types if not reading.corrected or self.written(name) in record]
+        fields = {name: record.pop(self.written(name), None) for name in given}
         for name, value in fields.items():
             if isinstance(value, str) and pa.types.is_struct(self.types[name]):  # as Lhotse needs it
                 try:

@@ -2,9 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS, without_words, words_in
+from hedgerow.corpus.model import BadRow
+
+_UNKNOWN = object()
 
 
 def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
@@ -43,6 +47,39 @@ def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> li
         supervisions = [supervisions[0] | said_columns(supervisions) | joined]
     changes |= {"alignment": None} if "text" in changes else {}
     return [one | changes | {"custom": without_words(one["custom"], gone)} for one in supervisions]
+
+
+def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, Any]) -> list[dict[str, Any]]:
+    """A correction's supervisions, each with the words that it omits, from the row's supervision of the same id.
+
+    `columns` are the row's `SAID_COLUMNS`. Raises BadRow where one would change for want of such words.
+    """
+    stored = stored if are_lhotses(stored) else []
+    found, changes = [dict.fromkeys(SAID_COLUMNS) | one for one in given], _changes(stored, columns)
+    for name in SAID_COLUMNS:
+        for one, whole in zip(given, found, strict=True):
+            if name in one:
+                continue
+            namesakes = [each for each in stored if each.get("id") == one["id"]]
+            if len(namesakes) > 1:
+                namesakes = [each for each in namesakes if each["start"] == one["start"]]
+            is_undivided = name == "text" and changes.get(name) and len(stored) > 1
+            if len(namesakes) == 1 and not is_undivided:
+                whole[name] = changes.get(name, namesakes[0][name])
+            elif columns.get(name) not in (None, "") and any(name in each for each in given):
+                whole[name] = _UNKNOWN
+    return _without_unknown(found, columns)
+
+
+def _without_unknown(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> list[dict[str, Any]]:
+    doubted = {name for one in supervisions for name in SAID_COLUMNS if one[name] is _UNKNOWN}
+    known = [{name: None if cell is _UNKNOWN else cell for name, cell in one.items()} for one in supervisions]
+    if lost := sorted(doubted & _changes(known, columns).keys()):
+        raise BadRow(
+            f"only some of its supervisions give {lost[0]!r}, and its row does not show that of the others; "
+            "give it in each, as null if there is none"
+        )
+    return known
 
 
 def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> set[str]:

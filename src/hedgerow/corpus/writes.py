@@ -20,7 +20,13 @@ from hedgerow.client.links.fetching import READS_AT_ONCE
 from hedgerow.client.op_ids import signed
 from hedgerow.corpus import mirroring
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
-from hedgerow.corpus.corrections import corrections, require_same_spelling, without_defaults, without_guesses
+from hedgerow.corpus.corrections import (
+    as_given,
+    corrections,
+    require_same_spelling,
+    with_whole_supervisions,
+    without_guesses,
+)
 from hedgerow.corpus.durations import were_changed, with_keys
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.linking import Linker, with_links
@@ -130,7 +136,7 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
         items = with_payloads(items, readers, corpus.bounds, with_origins=bool(linker))
         items = linker.placed(items) if linker else items
     items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
-    items = without_defaults(items, held)
+    items = as_given(with_whole_supervisions(items, held), held)
     items = corrections(items, held, settings) if replace else items
 
     def write(batch: list[Chunk]) -> _Written:

@@ -61,7 +61,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             line, key, rest = entry
             seen.add(key, True)
             try:
-                yield _row(key, rest, line, tables, locate)
+                yield _row(key, rest, line, tables, locate, reading)
             except BadRow as error:
                 yield Problem(str(utterances), line, str(error), key)
         for entry in _entries(files["text"], reading) if "text" in tables else ():
@@ -125,7 +125,7 @@ def _value(tables: dict[str, Lookup], file: str, key: str) -> str:
     return value if file == "text" else value.rstrip()
 
 
-def _row(key: str, rest: str, line: int, tables: dict[str, Lookup], locate: Locator) -> Row:
+def _row(key: str, rest: str, line: int, tables: dict[str, Lookup], locate: Locator, reading: Reading) -> Row:
     record: dict[str, Any] = {
         column: _value(tables, file, key) for file, column in _UTTERANCE_COLUMNS.items() if file in tables
     }
@@ -133,7 +133,8 @@ def _row(key: str, rest: str, line: int, tables: dict[str, Lookup], locate: Loca
         gender = tables["spk2gender"].get(record["speaker"])
         if gender is None and tables["spk2gender"].get(_BROKEN):
             raise BadRow("its speaker may be on a line of spk2gender that cannot be read")
-        record["gender"] = (gender or "").rstrip() or None
+        if isinstance(gender, str) or not reading.corrected:
+            record["gender"] = (gender or "").rstrip() or None
     if "wav.scp" not in tables:  # it is the list of utterances itself
         if "utt2dur" in tables:
             record["duration"] = as_seconds(_value(tables, "utt2dur", key), "duration")

@@ -177,6 +177,9 @@ def _as_given(row: Row, record: dict[str, Any], reading: Reading) -> Row:
         ]
         omitted = row.fields.keys() - {*record, *said}
         row.defaults = frozenset(name for name in omitted if name in _DEFAULTED or row.fields[name] is None)
+        if any(gaps := [set(SAID_COLUMNS).difference(one) for one in supervisions]):
+            pairs = zip(row.fields.get("supervisions", ()), gaps, strict=False)
+            row.said = [{name: one[name] for name in one.keys() - gap} for one, gap in pairs]
     return row
 
 
