@@ -1,0 +1,12 @@
+# Store named through a link and dots is another folder
+
+**Found by** a model that tested the clients.
+
+**Promise.** Only `import`, `link add`, `branch create` and `restore` make a store, and making one is announced.
+
+**How it shows.** `scripts` is a symbolic link to `project/scripts`, and a job names `--store scripts/../store`, as `$(dirname $0)/../store` does. To every other program that is `project/store`.
+Hedgerow finds a store there, but then makes and uses a new one, `./store`, with no word. Reads see an empty store, and writes succeed and are not in the named one.
+
+**Cause.** `client/store.py` uses `os.path.abspath`, which drops `..` without following links. The command line's `is_store` asks the system. A backup's folder is named in the same way.
+
+**Open.** [The script](scripts/store_named_through_a_link_and_dots_is_another_folder.py) shows it.
