@@ -123,6 +123,8 @@ class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):
     """It dealt with everything from before this epoch."""
     kept_for_backup: bool = False
     """Whether it left garbage that a running backup is copying. That is freed after the backup."""
+    spared: int = 0
+    """At least so many objects stay for a week after a cold start, since newer refs might need them."""
 
 
 @public()
@@ -167,3 +169,5 @@ class Checked(msgspec.Struct, array_like=True, tag="checked"):
     """The clips that were read from their sources."""
     changed_sources: int = 0
     """How many of those are gone, changed or unreadable."""
+    changed_in_history: int = 0
+    """How many more sources are gone or changed, of clips that only earlier commits show."""
