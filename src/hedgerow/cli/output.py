@@ -32,6 +32,15 @@ def exact(name: str) -> str:
     """An id or a name, to be given back. One that `safe` or a table's spaces would alter is quoted for the shell."""
     if name == safe(name).strip() and not name.startswith("$'"):
         return name
+    return _for_the_shell(name)
+
+
+def describe_id(id: str) -> str:
+    """As `describe` quotes text, unless a shell would read that as other text."""
+    return describe(id) if id == safe(id) and set(id).isdisjoint("$`!") else _for_the_shell(id)
+
+
+def _for_the_shell(name: str) -> str:
     quoted = name.replace("\\", "\\\\").replace("'", "\\'")
     # To a shell, \x9b is a byte and not a character.
     quoted = re.sub(r"[\x80-\x9f]", lambda match: f"\\u{ord(match[0]):04x}", quoted)

@@ -11,8 +11,8 @@ import pyarrow as pa
 
 from hedgerow import InvalidInput, Store
 from hedgerow.cli.options import columns_option, json_option, store_option
-from hedgerow.cli.output import describe, echo_json, echo_table
-from hedgerow.cli.sql_values import from_text, require_exact_times, with_text
+from hedgerow.cli.output import describe, describe_id, echo_json, echo_table
+from hedgerow.cli.sql_values import from_text, with_text
 from hedgerow.util.threads import Pool
 from hedgerow.values import as_objects
 
@@ -34,7 +34,6 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
     with duckdb.connect(config={"python_enable_replacements": False}) as connection, Pool(1) as pool:
         snapshot = store.snapshot(ref)
         samples = snapshot.to_dataset()
-        samples.inspect = require_exact_times
 
         def answer() -> Iterator[tuple[list[str], list[list[Any]]]]:
             connection.register("samples", samples)
@@ -88,7 +87,10 @@ def _echo_rows(
             echo_json(dict(zip(names, row, strict=True)))
     else:
         cells = (
-            [describe(value, None if name == "id" else width) for value in column]
+            [
+                describe_id(it) if name == "id" and isinstance(it, str) else describe(it, width)
+                for it in column
+            ]
             for name, column in zip(names, columns, strict=True)
         )
         echo_table(names, zip(*cells, strict=True), goes_on)

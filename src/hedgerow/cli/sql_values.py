@@ -6,12 +6,6 @@ import re
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-import pyarrow as pa
-from pyarrow import types
-
-from hedgerow import InvalidInput
-from hedgerow.values.objects import times_in
-
 if TYPE_CHECKING:
     from duckdb import DuckDBPyRelation
     from duckdb.sqltypes import DuckDBPyType
@@ -25,23 +19,6 @@ _WIDE_INTEGERS = {"hugeint", "uhugeint", "bignum"}
 _MOST_DIGITS = 4300
 """Python prints no longer integer."""
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d) ([\d:.]+)([+-]\d\d)?(:[\d:]+)?")
-
-
-def require_exact_times(rows: pa.Table) -> None:
-    """DuckDB cuts spans to microseconds, and takes the ends of a date's or a timestamp's range for infinity."""
-    for name, column in zip(rows.column_names, rows.columns, strict=True):
-        for type, ticks in times_in(column):
-            if type == pa.duration("ns") or types.is_interval(type):
-                changed, fault = ticks % 1000 != 0, "cut to microseconds"
-            elif types.is_timestamp(type) or types.is_date(type):
-                changed, fault = abs(ticks) == 2 ** (type.bit_width - 1) - 1, "take for infinity"
-            else:
-                continue
-            if changed.any():
-                raise InvalidInput(
-                    f"{name!r} has a {type} that DuckDB would {fault}: leave it out of the query, or read it with"
-                    " `hedgerow head`"
-                )
 
 
 def with_text(result: DuckDBPyRelation) -> DuckDBPyRelation:

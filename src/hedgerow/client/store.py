@@ -217,7 +217,7 @@ class Store:
         """The content of a branch, pin or commit, as of now, or as it was `at` some time."""
         if at is None:
             return Snapshot.at(self.session, ref)
-        if (commit_id := self.session.call(messages.FindCommit(ref, logs.instant("at", at)))) is None:
+        if (commit_id := logs.commit_at(self.session, ref, at)) is None:
             raise NotFound(f"{ref!r} has no commit as old as {at}")
         return Snapshot(self.session, commit_id)
 

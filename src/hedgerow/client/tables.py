@@ -49,7 +49,27 @@ def as_table(data: Any) -> pa.Table:
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
         raise InvalidInput(f"the data is not Arrow data: {error}") from None
+    _require_no_pandas_types(table)
     return _decoded(_joined(table))
+
+
+def _require_no_pandas_types(table: pa.Table) -> None:
+    """Only their storage would be kept, which lacks a period's unit and an interval's closed side."""
+    if any(map(_pandas_type, table.schema.types)):
+        for field in values.without_index(table).schema:
+            if name := _pandas_type(field.type):
+                raise InvalidInput(
+                    f"the column {field.name!r:.80} has a {name}, which would read back as bare numbers;"
+                    " convert it first, as with .astype(str)"
+                )
+
+
+def _pandas_type(type: pa.DataType) -> str:
+    if isinstance(type, pa.BaseExtensionType) and type.extension_name.startswith("pandas."):
+        return str(type.extension_name)
+    if types.is_dictionary(type := values.storage_type(type)):
+        return _pandas_type(type.value_type)
+    return max((_pandas_type(type.field(at).type) for at in range(type.num_fields)), default="")
 
 
 def index_names(data: Any) -> list[object]:

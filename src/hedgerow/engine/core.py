@@ -44,6 +44,7 @@ _MERGES_REMEMBERED = 256
 _LANDMARKS_REMEMBERED = 4096
 _WRITERS_REMEMBERED = 1 << 18
 _DERIVATIONS_REMEMBERED = 1024
+_PINS_REMEMBERED = 4096
 _SEARCH_BYTES = 384 << 20
 """Enough for a billion rows that have all changed."""
 
@@ -116,6 +117,8 @@ class Engine:
     """The producers, keys and inputs that are known to be in a `Derived` record."""
     searches: Cache[object] = field(default_factory=lambda: Cache(_SEARCH_BYTES))
     """For stale values, between their pages."""
+    pinned: Cache[bool] = field(default_factory=lambda: Cache(_PINS_REMEMBERED))
+    """Commits that a pin is known to name, and which are therefore never collected."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
 

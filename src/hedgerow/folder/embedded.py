@@ -5,6 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Coroutine
+from contextlib import suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
@@ -38,6 +39,7 @@ T = TypeVar("T")
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
+_STEP_SECONDS = 0.5
 _Write = Operation | BarTries | DeleteBranches | HoldUpload | PutPart
 
 
@@ -122,8 +124,11 @@ class Embedded:
             self._open = None
 
 
-def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False, watch: Watch | None = None) -> T:
-    """Wait for work on the loop. Ctrl-C can leave the lock of a thread's future taken, which would stop the loop."""
+def run(work: Coroutine[Any, Any, T], *, watch: Watch | None = None) -> T:
+    """Wait for work on the loop. Ctrl-C can leave the lock of a thread's future taken, which would stop the loop.
+
+    The work ends with the call, since the caller may go on to change the data that it reads.
+    """
     loop, begun, ended = event_loop(os.getpid()), set[asyncio.Task[T]](), SimpleQueue[asyncio.Task[T]]()
 
     def begin() -> None:
@@ -135,17 +140,24 @@ def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False, wat
         loop.call_soon_threadsafe(begin)
         while True:
             try:
-                return ended.get(timeout=LOOK_SECONDS).result()
+                ended.put(ended.get(timeout=LOOK_SECONDS))
+                break
             except Empty:
                 pass
             if watch:
                 watch.look(loop, _threads[loop])
-    except Unavailable:
-        stops_if_interrupted = True  # The caller may go on to change the data that the work still reads.
+    except BaseException:
+        loop.call_soon_threadsafe(abandon, begun)
+        _finish_step(loop)
         raise
-    finally:
-        if stops_if_interrupted:
-            loop.call_soon_threadsafe(abandon, begun)
+    return ended.get().result()
+
+
+def _finish_step(loop: asyncio.AbstractEventLoop) -> None:
+    """Cancelled work runs on until it next waits. A loop that hangs on its disk is not waited for."""
+    loop.call_soon_threadsafe((heard := SimpleQueue[None]()).put, None)
+    with suppress(Empty):
+        heard.get(timeout=_STEP_SECONDS)
 
 
 def event_loop(pid: int) -> asyncio.AbstractEventLoop:

@@ -11,6 +11,7 @@ from hedgerow.backup import filling
 from hedgerow.backup.protocol import Transfer
 from hedgerow.collect.keys import Overtaken
 from hedgerow.engine.core import Engine
+from hedgerow.engine.reading import views
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
@@ -54,7 +55,7 @@ async def serve(
         "data": data,
     }
     try:
-        result = await function(**{name: offered[name] for name in wanted})
+        result = await views.unless_collected(engine, function(**{name: offered[name] for name in wanted}))
     except Overtaken as error:  # The caller may try again.
         raise Unavailable(str(error)) from None
     if isinstance(result, pa.Table):

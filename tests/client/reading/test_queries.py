@@ -218,13 +218,11 @@ def test_a_polars_filter_may_call_python(pin):
     assert pin.to_polars().filter(passes).select("id").collect()["id"].to_list() == ["s7", "s1007"]
 
 
-def test_a_dataset_keeps_the_nanoseconds_of_a_span_and_duckdb_reads_it_as_any_table(store, n):
+def test_a_dataset_keeps_the_nanoseconds_of_a_span_and_refuses_it_to_duckdb(store, n):
     table = pa.table({"id": ["a", "b"], "span": pa.array([1500, 1000], pa.duration("ns"))})
     store.create_branch(n.main).import_rows(table)
     dataset = store.snapshot(n.main).to_dataset()
     assert dataset.to_table() == table
-    for query in "from {}", "from {} where span = interval 1 microsecond":
-        ours, plain = (
-            duckdb.from_arrow(it).query("t", query.format("t")).fetchall() for it in (dataset, table)
-        )
-        assert ours == plain != []
+    with pytest.raises(duckdb.Error, match="cut to microseconds"):
+        duckdb.from_arrow(dataset).fetchall()
+    assert duckdb.from_arrow(dataset).filter("id = 'b'").fetchall() == [("b", table["span"][1].as_py())]

@@ -4,10 +4,10 @@ import asyncio
 import fcntl
 import os
 import warnings
-from collections.abc import Coroutine, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -31,8 +31,6 @@ from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.joined import JoinedObjects
 from hedgerow.storage.syncing import make_folder
 from hedgerow.util.threads import Pool
-
-T = TypeVar("T")
 
 _LEFT_BY_A_START = {BACKUP_LOCK, "lost+found", "writer", "refs.turns"}
 _NOTICE_SECONDS = 2.5
@@ -72,10 +70,10 @@ def _back_up(session: Session, folder: Path, verify: bool, progress: Progress) -
             return await objects.inspect(refs, reads_all=verify)
 
         try:
-            copied = _run(saving.save(source, refs, objects, objects.lacking, inspect, progress))
+            copied = run(saving.save(source, refs, objects, objects.lacking, inspect, progress))
         except (InvalidInput, WrongStore) as error:
             raise type(error)(f"cannot back up to {folder}: {error}") from None
-        found = _run(identity.read(refs))
+        found = run(identity.read(refs))
         histories.remove_all(folder / "index", but=found.history.mark.history if found else "")
         return copied
 
@@ -86,7 +84,7 @@ def _restore(folder: Path, target: Session, progress: Progress) -> Copied:
             raise NotFound(f"there is no backup in {folder}")
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
         with _alone_in(folder) as (refs, objects), _exchanging(target) as itself:
-            harm, lost = _run(promoting.promote(itself, refs, objects))
+            harm, lost = run(promoting.promote(itself, refs, objects))
         histories.remove_all(folder / "index")
         if harm:
             raise HedgerowError(f"the store is made, but lacks {harm}: run `hedgerow check` on it")
@@ -109,7 +107,7 @@ def _restore(folder: Path, target: Session, progress: Progress) -> Copied:
 
     held = JoinedObjects(folder / "objects")
     with _exchanging(Session(str(folder), None, None, target.timeout)) as source, _exchanging(target) as send:
-        copied = _run(restoring.restore(source, held, send, reopen, progress, is_harmed))
+        copied = run(restoring.restore(source, held, send, reopen, progress, is_harmed))
     target.call(messages.ListRefs("\U0010fffe", False))  # It answers once the store serves.
     return copied
 
@@ -136,7 +134,7 @@ def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
         try:
             yield refs, CheckedObjects(folder / "objects")
         finally:
-            _run(refs.close())
+            run(refs.close())
             fcntl.flock(lock, fcntl.LOCK_UN)  # A child that was forked meanwhile shares the lock.
 
 
@@ -150,7 +148,3 @@ def _exchanging(session: Session) -> Iterator[Exchange]:
         yield exchange
     finally:
         threads.shutdown(wait=False)
-
-
-def _run(work: Coroutine[Any, Any, T]) -> T:
-    return run(work, stops_if_interrupted=True)

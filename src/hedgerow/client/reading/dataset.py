@@ -1,8 +1,8 @@
 """A snapshot as an Arrow dataset, to which DuckDB hands the columns and the filter of each query."""
 
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Generator, Iterator
+from contextlib import closing, contextmanager
 from copy import deepcopy
 from operator import methodcaller
 from typing import TYPE_CHECKING, Any
@@ -14,7 +14,7 @@ from pyarrow.fs import LocalFileSystem
 
 from hedgerow import values
 from hedgerow.client.reading import failing
-from hedgerow.client.reading.dialects import DUCKDB
+from hedgerow.client.reading.dialects import DUCKDB, exact_for_duckdb
 from hedgerow.errors import HedgerowError
 from hedgerow.filters import frozen, parse
 
@@ -43,8 +43,6 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         self._snapshot, self._where = snapshot, frozen(where)
         self.failures: deque[HedgerowError] = deque(maxlen=1)
         """The latest error of its scanners. Arrow's C stream passes on only its text."""
-        self.inspect: Callable[[pa.Table], None] = lambda _: None
-        """Sees the rows that its scanners read, and may refuse them."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._where is None:
@@ -77,7 +75,7 @@ class Scanner:
         where: pc.Expression | None,
         batch_size: int | None,
     ) -> None:
-        schema, self._failures, self._inspect = dataset.schema, dataset.failures, dataset.inspect
+        schema, self._failures = dataset.schema, dataset.failures
         self._snapshot, self._batch_size, self.dataset_schema = snapshot, batch_size, schema
         self._stored = stored_names(snapshot)
         self._where = None if where is None else parse(frozen(where)).with_columns(self._as_stored)
@@ -91,12 +89,18 @@ class Scanner:
             self.projected_schema = self._project(snapshot.take([], self._read)).schema
 
     def to_reader(self) -> pa.RecordBatchReader:
-        return failing.reader(self.projected_schema, self._batches())
+        """DuckDB reads by this, so it refuses what that would change."""
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            with self._noting_failure(), closing(self._batches()) as read:
+                yield from map(exact_for_duckdb, read)
+
+        return failing.reader(self.projected_schema, batches())
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
         return failing.StaysFailed(self._batches())
 
-    def _batches(self) -> Iterator[pa.RecordBatch]:
+    def _batches(self) -> Generator[pa.RecordBatch, None, None]:
         """A few rows come first, so that a query with a small limit starts no scan."""
         start = 0
         with self._noting_failure():
@@ -114,7 +118,7 @@ class Scanner:
             raise
 
     def to_table(self) -> pa.Table:
-        return self.to_reader().read_all()
+        return failing.reader(self.projected_schema, self._batches()).read_all()
 
     def head(self, num_rows: int) -> pa.Table:
         return self._project(self._snapshot.head(num_rows, self._read, where=self._where))
@@ -136,7 +140,7 @@ class Scanner:
         return pc.field(*found) if shown == stored or shown.num_fields else pc.field(*found).cast(shown)
 
     def _project(self, table: pa.Table) -> pa.Table:
-        self._inspect(table := DUCKDB.table(table, self._used))
+        table = DUCKDB.table(table, self._used)
         if isinstance(self._columns, dict):
             return ds.InMemoryDataset(table).to_table(columns=self._columns)
         return table.select(self._columns)

@@ -8,6 +8,8 @@ import pyarrow as pa
 from pyarrow import types
 
 from hedgerow import values
+from hedgerow.errors import InvalidInput
+from hedgerow.values.objects import times_in
 
 _DECIMAL_DIGITS = 38
 _FOR_DUCKDB = {pa.float16(): pa.float32(), pa.date64(): pa.date32()}
@@ -29,14 +31,19 @@ class Dialect:
         return type if shown == bare else shown
 
     def table(self, rows: pa.RecordBatch | pa.Table, names: Sequence[str]) -> pa.Table:
-        return pa.table(list(map(self._column, pa.table(rows).columns)), names=list(names))
+        return pa.table(list(map(self._column, names, pa.table(rows).columns)), names=list(names))
 
-    def _column(self, column: pa.ChunkedArray) -> pa.ChunkedArray:
+    def _column(self, name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
         if (shown := self.type(column.type)) == column.type:
             return column
         bare = values.bare_type(column.type)
         viewed = self._mapped(bare, self.viewed)
-        chunks = [values.canonical(chunk, bare).view(viewed).cast(shown) for chunk in column.chunks]
+        try:
+            chunks = [values.canonical(chunk, bare).view(viewed).cast(shown) for chunk in column.chunks]
+        except pa.ArrowInvalid as error:
+            raise InvalidInput(
+                f"{name!r} cannot be queried as {shown}, so read it with a scan: {error}"
+            ) from None
         return pa.chunked_array(chunks, shown)
 
     def _mapped(self, type: pa.DataType, leaf: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
@@ -78,9 +85,34 @@ def _for_polars(type: pa.DataType) -> pa.DataType:
     return pa.binary(16) if types.is_interval(type) else type
 
 
+def _without_seconds(type: pa.DataType) -> pa.DataType:
+    """Polars has no such unit, and would let a far time wrap round."""
+    if types.is_timestamp(type) and type.unit == "s":
+        return pa.timestamp("ms", type.tz)
+    return pa.duration("ms") if type == pa.duration("s") else _usual_decimal(type)
+
+
+def exact_for_duckdb(rows: pa.RecordBatch) -> pa.RecordBatch:
+    """DuckDB cuts spans to microseconds, and takes the ends of a date's or a timestamp's range for infinity."""
+    for name, column in zip(rows.column_names, rows.columns, strict=True):
+        for type, ticks in times_in(column):
+            if type == pa.duration("ns") or types.is_interval(type):
+                changed, fault = ticks % 1000 != 0, "cut to microseconds"
+            elif types.is_timestamp(type) or types.is_date(type):
+                changed, fault = abs(ticks) == 2 ** (type.bit_width - 1) - 1, "take for infinity"
+            else:
+                continue
+            if changed.any():
+                raise InvalidInput(
+                    f"{name!r} has a {type} that DuckDB would {fault}: leave it out of the query, or read it with"
+                    " `hedgerow head` or a scan"
+                )
+    return rows
+
+
 DUCKDB = Dialect(
     lambda names: _numbered(names, lambda name: name.encode().lower()),
     lambda type: type,
     lambda type: _FOR_DUCKDB.get(type) or _usual_decimal(type),
 )
-POLARS = Dialect(lambda names: _numbered(names, str), _for_polars, _usual_decimal)
+POLARS = Dialect(lambda names: _numbered(names, str), _for_polars, _without_seconds)

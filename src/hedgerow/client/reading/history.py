@@ -59,6 +59,11 @@ def log(
     return StaysFailed(islice(takewhile(lambda commit: commit.time >= first, commits), limit))
 
 
+def commit_at(session: Session, ref: str, at: datetime) -> str | None:
+    """To the store the last time of all means now, so the one before it is asked for."""
+    return session.call(FindCommit(ref, min(instant("at", at), _END - datetime.resolution)))
+
+
 def instant(what: str, given: object) -> datetime:
     """A time without a zone is local, as it is to `datetime` itself."""
     if not isinstance(given, datetime):

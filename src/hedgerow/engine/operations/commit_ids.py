@@ -30,7 +30,7 @@ async def resolve_commit(engine: Engine, text: str) -> Pointer:
     name, _ = pack.split(commit_id)
     _, (condemned,), (gone,) = await engine.read([records.CONDEMNED + name], [records.GONE + name])
     if gone is not None:
-        raise NotFound(f"the commit {commit_id} was collected, because no branch or pin held it")
+        raise collected(commit_id)
     if condemned:
         raise Unavailable(f"the collector is checking whether any branch or pin holds the commit {commit_id}")
     with suppress(Absent):
@@ -53,6 +53,10 @@ async def is_id_of(engine: Engine, text: str, commit_id: Pointer) -> bool:
 async def is_collected(engine: Engine, commit_id: Pointer) -> bool:
     """Only this tells a commit that was freed from one that is lost. Both are `Absent`."""
     return (await engine.read_settled([records.GONE + pack.split(commit_id)[0]]))[0] is not None
+
+
+def collected(commit_id: Pointer) -> NotFound:
+    return NotFound(f"the commit {commit_id} was collected, because no branch or pin held it")
 
 
 async def _expand(engine: Engine, text: str) -> Pointer:

@@ -259,6 +259,8 @@ def _require_permit(intent: Intent, entries: Mapping[str, Entry | None]) -> None
 async def resolve(engine: Engine, name: str) -> Pointer:
     """The commit at a branch, a pin or a commit id, as of now."""
     ref = await directory.get(engine, name)
+    if ref and ref.kind == "pin":
+        engine.pinned.put(ref.head, True, 1)
     return ref.head if ref else await resolve_commit(engine, name)
 
 

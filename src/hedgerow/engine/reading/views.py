@@ -1,20 +1,48 @@
 """`View`: a version that is read many times. What it works out serves every commit that shares a leaf with it."""
 
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
+from contextvars import ContextVar
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import numpy as np
 
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.memo import Facts
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.commit_ids import collected, is_collected
 from hedgerow.errors import HedgerowError
 from hedgerow.format import tree
 from hedgerow.format.claims import I64
 from hedgerow.format.states import CHECK_SHIFT, check_of
 
+T = TypeVar("T")
+
 _OWN_BYTES = 64 << 10
 _BYTES_PER_COLUMN = 200
+_viewed: ContextVar[set[str]] = ContextVar("viewed")
+
+
+async def unless_collected(engine: Engine, work: Awaitable[T]) -> T:
+    """The work's answer or failure, or `NotFound` if a commit that it viewed has been collected.
+
+    Such a commit may still be cached, while the index has forgotten its segments. It is recorded as gone before any is
+    erased, and for ever. So if it is not gone afterwards, it was whole throughout.
+    """
+
+    async def require_kept() -> None:
+        for commit_id in sorted(viewed):
+            if not engine.pinned.get(commit_id) and await is_collected(engine, commit_id):
+                raise collected(commit_id) from None
+
+    _viewed.set(viewed := set[str]())
+    try:
+        answer = await work
+    except Exception:
+        await require_kept()
+        raise
+    await require_kept()
+    return answer
 
 
 @dataclass(frozen=True)
@@ -28,6 +56,7 @@ class View(Version):
 
     @classmethod
     async def at(cls, engine: Engine, commit_id: str) -> Version:
+        _viewed.get(set()).add(commit_id)
         if cached := engine.views.get(commit_id):
             return cached
         version = await engine.commits.version(commit_id)
