@@ -36,13 +36,19 @@ def survives(held, failures):
     return True
 
 
+def spoil(machine, key, kept):
+    spoilt = kept[: (half := len(kept) // 2)] + bytes(it ^ 1 for it in kept[half:])
+    with open(machine.disk.objects.log_file(epoch_of(key)), "r+b") as log:
+        os.pwrite(log.fileno(), log.read().replace(kept, spoilt), 0)
+
+
 class Storm:
     """Any machines may stop or be cut off. Only a minority of zones have lost data and are not yet whole again."""
 
     def __init__(self, world, faults=FAULTS, sizes=(100,), operate=lambda _: asyncio.sleep(0)):
         self.faults, self.losses, self.sizes, self.operate = faults, LOSSES, sizes, operate
         self.world, self.random = world, world.random
-        self.acknowledged = {}
+        self.acknowledged = world.published
         self.harmed = set()
         self.rotten = {}
         """For each machine, the key that was damaged there, and its right bytes."""
@@ -144,13 +150,8 @@ class Storm:
         if keys and machine not in self.rotten and self.may_harm(machine):
             name = name_of(key := self.random.choice(keys))
             [kept] = fragments.stored(name, self.acknowledged[name], [held_of(key)])
-            self.rotten[machine], half = (key, kept), len(kept) // 2
-            with open(machine.disk.objects.log_file(epoch_of(key)), "r+b") as log:
-                os.pwrite(
-                    log.fileno(),
-                    log.read().replace(kept, kept[:half] + bytes(it ^ 1 for it in kept[half:])),
-                    0,
-                )
+            self.rotten[machine] = key, kept
+            spoil(machine, key, kept)
 
     def is_rotten(self, machine, key, kept):
         if name_of(key) not in self.acknowledged or key not in machine.held_keys():

@@ -51,6 +51,8 @@ class Machine:
         self.puts_wait_until = 0.0
         self.bytes_a_second = 1e9
         """Of its incoming link."""
+        self.capacity_bytes = None
+        """For objects, without the reserve. By default it has no end."""
         self.received = {}
         """For each method, the bytes of its requests and of the answers to its own."""
         self._tasks = set()
@@ -60,7 +62,7 @@ class Machine:
         blobs, front, keeping = processes = [Peers(self.world, self) for _ in range(3)]
         self.handlers = blob_handlers(blobs)
         self.objects = open_objects(self.world.cluster, self.node, front)
-        self.spawn(keep(keeping, lambda name: asyncio.sleep(0, name in self.world.riding)))
+        self.spawn(keep(keeping, self.world.is_unpublished, self.world.is_garbage, self.world.roll))
         for peers, mean_seconds in zip(processes, (self.world.map_lag, self.world.map_lag, 0.5), strict=True):
             self.spawn(self._follow(peers.live, mean_seconds))
 
@@ -96,6 +98,10 @@ class Machine:
     def held_keys(self):
         objects = self.disk.objects
         return {key for epoch in objects.list_epochs() for key in keys_in(objects.list_kept(epoch))}
+
+    def stored_bytes(self):
+        objects = self.disk.objects
+        return sum(int(objects.list_kept(epoch)["length"].sum()) for epoch in objects.list_epochs())
 
     def save_disk(self):
         shutil.rmtree(old := self.folder.with_suffix(".old"), ignore_errors=True)
@@ -230,6 +236,8 @@ class World:
         """The share of messages that are lost. Three times as many are slow."""
         self.riding = set()
         """The names of packs that still ride in the refs."""
+        self.published = {}
+        """By name, the objects that the refs name."""
         self.bugs = []
         self.watch = lambda: None
         """It is called right after each step by which the system could uncover an object."""
@@ -238,6 +246,25 @@ class World:
     @property
     def map(self):
         return self.stored.map
+
+    async def is_unpublished(self, name):
+        return name in self.riding or await self.is_garbage(name)
+
+    async def is_garbage(self, name):
+        return False
+
+    async def roll(self):
+        for name in list(self.published):
+            yield name
+
+    def stranded(self):
+        return max(it.disk.progress().stranded for it in self.machines.values() if it.handlers)
+
+    def room(self, objects):
+        machine = self.machines.get(objects.path.parent.name)
+        if machine and machine.capacity_bytes:
+            return machine.capacity_bytes - machine.stored_bytes()
+        return 1 << 40
 
     def make_machine(self, name):
         node = Node(name, name, name[0], str(self.folder / name), ports_from(7000), 1)
@@ -334,7 +361,7 @@ def simulate(seed, names, story, settings=(), is_coded=False):
             (keeper, "thread_time", lambda: 0),
             (Catalog, "_stamp", stamp_of_contents),
             (writes, "write_and_close", world.write),
-            (FolderObjects, "room", lambda self: 1 << 40),
+            (FolderObjects, "room", lambda objects: world.room(objects)),
             (Disk, "free_share", lambda self: 0.5),
             (LoggedObjects, "remove", watched(world, LoggedObjects.remove)),
             (Disk, "stop_wanting", watched(world, Disk.stop_wanting)),

@@ -50,7 +50,7 @@ async def yes(*_):
 
 async def drop_at_once(self, map, team, sightings):
     await self._drop(map, {self._peers.live.me.id: list(sightings)})
-    return set()
+    return placing.Left()
 
 
 PLANTED = {
@@ -58,7 +58,7 @@ PLANTED = {
     "a node is whole without catching up": (
         LAYOUTS[0],
         ["outage"],
-        (following.Follower, "_is_caught_up", lambda _: True),
+        (following.Follower, "_is_caught_up", yes),
     ),
     "a copy is dropped too soon": (FIVE, FAULTS, (placing.Placer, "place", drop_at_once)),
     "two zones of five acknowledge": (FIVE, FAULTS, (writing._Put, "_note", ends_one_early)),

@@ -16,7 +16,7 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
 from hedgerow.cluster.replicas.repair.making import Maker
-from hedgerow.cluster.replicas.repair.messages import DROP, GIVE
+from hedgerow.cluster.replicas.repair.messages import DROP, GIVE, Receipt
 from hedgerow.errors import Unavailable
 from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
@@ -42,7 +42,7 @@ async def filled(world, count=10):
 def test_nothing_is_dropped_before_the_new_layout_is_read_back(faults, outcome):
     async def story(world):
         storm, forgetful = await filled(world), world.machines["d"]
-        forgetful.handlers |= GIVE.served_by(lambda _: asyncio.sleep(0, False))
+        forgetful.handlers |= GIVE.served_by(lambda _: asyncio.sleep(0, Receipt()))
         world.change(changes.reshaped)
         end = world.loop.now + 10
         await storm.until(lambda: world.loop.now > end)
@@ -323,12 +323,15 @@ async def beyond_reach(world):
     return name, data, down
 
 
-def test_an_object_that_only_replaced_machines_could_complete_is_lost_and_holds_up_no_move():
+def test_an_object_that_only_replaced_machines_could_complete_is_lost_once_an_operator_accepts_that():
     async def story(world):
         name, _, down = await beyond_reach(world)
         for machine in down:
             world.replace(machine.node.id, new := machine.node.id + "2")
-        await world.until(world.has_moved, 60)
+        await world.until(world.stranded, 60)
+        await asyncio.sleep(60)
+        assert world.stranded() == 1 and not world.has_moved()
+        world.change(changes.finished)
         await asyncio.sleep(2 * world.map_lag + 0.1)
         with pytest.raises(Lost):
             await world.machines[new].objects.get(name)
@@ -439,7 +442,6 @@ def test_a_stand_in_for_one_silent_machine_vouches_for_no_other():
     simulate(0, "a a2 b c d e f g", story, SMALL_PIECES, is_coded=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is whole until both are given up")
 def test_a_machine_is_replaced_beside_a_dead_one_though_all_the_others_have_restarted():
     async def story(world):
         storm = await filled(world, 2)

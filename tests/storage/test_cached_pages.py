@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from hedgerow.storage.folder_refs import cached_pages
+from hedgerow.storage import cached_pages
 
 SIZES = [0, 1, 4095, 4096, 4097, 1 << 20, (2 << 20) + 1]
 

@@ -136,6 +136,20 @@ def replace(folder: Path, name: str, host: str | None, no_wait: bool) -> None:
     _change(folder, no_wait, lambda machines: machines.replace(name, host))
 
 
+@cluster.command()
+@folder_argument
+@click.option("--yes", is_flag=True, help="Do not ask.")
+def accept_loss(folder: Path, yes: bool) -> None:
+    """End a move that waits for data which only retired or replaced nodes may have, and give that up."""
+
+    def confirm(loss: str) -> None:
+        click.echo(loss)
+        if not yes:
+            click.confirm("Go on?", abort=True)
+
+    _change(folder, False, lambda machines: machines.accept_loss(confirm))
+
+
 def _change(folder: Path, no_wait: bool, change: Callable[[Machines], Awaitable[None]]) -> None:
     from hedgerow.cluster.machines import operating  # `hedgerow node` does without NumPy and Arrow.
 

@@ -20,7 +20,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Machine, Map
-from hedgerow.cluster.map.room import overfilled
+from hedgerow.cluster.map.safety import objection
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings import config, ports
@@ -70,6 +70,9 @@ class Machines:
                 lacking = [it for it in new if not map.machine(it.id)]
                 return changes.invited(map, lacking) if lacking else map
 
+            if (invited := invite(before := self._live.map)) is not before:
+                joining = [it.id for it in invited.machines if it.state == "joining" and not it.succeeds]
+                await self._require_safe(before, changes.admitted(invited, joining))
             await self._record(invite, new)
             await self._finish(new)
 
@@ -83,17 +86,29 @@ class Machines:
             staying = [it.id for it in map.machines if it.id in ids and it.stays]
             return changes.reshaped(map, retire=staying, may_lower_f=may_lower_f) if staying else map
 
-        await self._require_safe(after := retire(map, may_lower_f=True))
-        nodes = self._live.active() if ids else []
-        rooms = zip(nodes, await asyncio.gather(*(self._survey.room(node) for node in nodes)), strict=True)
-        if full := overfilled(after, {node.id: room for node, room in rooms if room}):
-            raise InvalidInput(f"there is no room for the data on {', '.join(full)}. Add machines first")
+        if (after := retire(map, may_lower_f=True)).layout.since != map.layout.since:
+            await self._require_safe(map, after)
         await self._record(retire)
-        map, silent = self._live.map, await self._silent()
-        if dead := silent & {it.id for it in map.machines if it.name in names and it.state == "retiring"}:
-            require_safe(map, map, silent)
+        map = self._live.map
+        leaving = [
+            self._live.node(it.id) for it in map.machines if it.name in names and it.state == "retiring"
+        ]
+        answers = await asyncio.gather(*(self._survey.is_up(node) for node in leaving))
+        if dead := [node.id for node, is_up in zip(leaving, answers, strict=True) if not is_up]:
+            await self._require_safe(map, map, needs_room=False)
             await self._record(lambda map: changes.given_up(map, dead))
         await self._finish()
+
+    async def accept_loss(self, confirm: Callable[[str], object]) -> None:
+        """End a move that holds on to objects which only its leavers could complete. `confirm` may raise."""
+        if not (count := await self._survey.stranded(map := self._live.map)):
+            raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
+        names = ", ".join(it.name for it in map.witnesses() if not it.stays)
+        await asyncio.to_thread(confirm, f"{count:,} or more objects will be lost for good with {names}.")
+        if not await self._live.commit(changes.finished(map)):
+            raise Unavailable("the cluster has changed meanwhile, so nothing was given up")
+        await self._finish()
+        self._say("Run `hedgerow check` to see what is missing.")
 
     async def replace(self, name: str, host: str | None) -> None:
         if (old := self._live.map.named(name)) is None:
@@ -110,7 +125,7 @@ class Machines:
                     raise InvalidInput(
                         f"{name} is running. Stop it first, or add a machine and retire this one"
                     )
-                await self._require_safe(changes.admitted(put(self._live.map), [new.id]))
+                await self._require_safe(map := self._live.map, changes.admitted(put(map), [new.id]))
             await self._record(put, [new])
             await self._finish([new])
 
@@ -200,16 +215,20 @@ class Machines:
             raise
         note(None)
 
-    async def _require_safe(self, after: Map) -> None:
-        """Refuse to give up silent machines that may hold the only copies, or that the quorum needs."""
-        before = self._live.map
-        if after.layout.since != before.layout.since:
-            require_safe(before, after, await self._silent())
+    async def _require_safe(self, before: Map, after: Map, *, needs_room: bool = True) -> None:
+        """It looks more than once, since a node may be in the middle of an election. Newcomers need not run yet."""
 
-    async def _silent(self) -> set[str]:
-        nodes = list(self._live.nodes.values())
-        answers = await asyncio.gather(*(self._survey.is_up(node) for node in nodes))
-        return {node.id for node, is_up in zip(nodes, answers, strict=True) if not is_up}
+        async def look() -> None:
+            found = await self._survey.conditions()
+            conditions = {
+                it.id: found[it.id] for it in before.machines if it.id in found and it.state != "joining"
+            }
+            if not needs_room:
+                conditions = {id: it._replace(room=None) for id, it in conditions.items()}
+            if reason := objection(before, after, conditions):
+                raise InvalidInput(reason)
+
+        await retry(look, _PAUSES[:2], InvalidInput)
 
     async def _record(self, change: Callable[[Map], Map], new: Sequence[Machine] = ()) -> None:
         Secrets(self._local.cluster.secrets).certify(it.host for it in new)
@@ -250,21 +269,6 @@ class Machines:
     def _unknown(self, name: str) -> NotFound:
         names = ", ".join(it.name for it in self._live.nodes.values())
         return NotFound(f"no node is named {name!r}; there are {names}")
-
-
-def require_safe(before: Map, after: Map, silent: Collection[str]) -> None:
-    """Refuse a change that could not be carried out without the `silent` machines."""
-    zones, names = after.zones(), ", ".join(it.name for it in before.machines if it.id in silent)
-    if any(len({zones[id] for id in it.machines if id in silent}) > it.f for it in before.layouts):
-        raise InvalidInput(
-            f"{names} may have the only copies of some data. Start them first, with empty folders if theirs are lost"
-        )
-    voters = after.wanted_voters()
-    takers = {zones[id] for id in after.layout.machines if id not in silent}
-    if 2 * sum(id not in silent for id in voters) <= len(voters) or len(takers) <= after.layout.f:
-        raise InvalidInput(
-            f"too few running machines would be left for a quorum. Start or retire {names} first"
-        )
 
 
 def _new(name: str, host: str, port: int) -> Machine:

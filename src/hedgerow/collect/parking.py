@@ -13,13 +13,15 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.collect import deletion, epochs, keys, replaced, sparing
+from hedgerow.collect import deletion, epochs, keys, replaced, sparing, untidy
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.merge_records import joined, stored
 from hedgerow.engine.sorted_tables import Pairs, SortedTables, TableWriter
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, encode, ref_in
+from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import map_limited
 
 T = TypeVar("T")
@@ -100,8 +102,11 @@ class Parker:
 
     async def _delete_tables(self, roots: tuple[str, ...]) -> None:
         for root in roots:
-            async for names in self._tables.objects(root, skip_absent=True):
-                await deletion.delete(self._engine, names)
+            try:
+                async for names in self._tables.objects(root, skip_absent=True):
+                    await deletion.delete(self._engine, names)
+            except Unavailable:  # An earlier round may have deleted it, though too few answer to prove that.
+                await untidy.note(self._refs, [epoch_of(root)])
 
     async def _publish(self, waiting: Pairs, revision: int, guard: int) -> None:
         """Write one table, which takes in the newest others until the next is much larger."""

@@ -5,28 +5,36 @@ import asyncio
 import pytest
 from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
-from hedgerow.cluster.machines import require_safe
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Machine
-from hedgerow.cluster.node.steward import Room, Steward
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.cluster.map.room import Room
+from hedgerow.cluster.map.safety import Condition
+from hedgerow.cluster.node.steward import Steward
+from hedgerow.errors import Unavailable
 
 DELAY = 1800
 
 
 class World:
-    def __init__(self, map, free=1000):
+    def __init__(self, map, free=10_000):
+        self.free = free
         cluster, self.now, self.leads = cluster_file(3), 0, True
         self.live = LiveMap(cluster, cluster.nodes[0], map, MemorySource(map))
         self.steward = Steward(
             self.live,
             lambda: self.leads,
             lambda node: asyncio.sleep(0, node.id not in self.silent),
-            lambda _: asyncio.sleep(0, Room(1000, free)),
+            self.conditions,
             DELAY,
         )
+
+    async def conditions(self):
+        rooms = {it.id: Room(1000 * (it.state != "joining"), self.free) for it in self.live.map.machines}
+        return {
+            id: Condition() if id in self.silent else Condition(True, True, it) for id, it in rooms.items()
+        }
 
     def after(self, seconds, silent=""):
         """The states other than active, once these have been silent for so long."""
@@ -106,23 +114,23 @@ def test_a_successor_takes_the_very_positions_and_a_mistaken_one_is_undone():
     assert settled(world.live.map).named("m1").id == "m1+b"
 
 
-@pytest.mark.parametrize(
-    "map, leaving, silent, refusal",
-    [
-        (lambda: zoned(2, 1), "m1", "m1", "only copies"),
-        (lambda: zoned(6, 3), "m3 m4", "m3 m4", "only copies"),
-        (lambda: grown(5), "m0 m1", "m2 m3", "for a quorum"),
-        (lambda: grown(5), "m0 m1", "m0 m1", None),
-        (lambda: zoned(6, 3), "m0 m1 m2", "m0", None),
-    ],
-)
-def test_a_retirement_that_needs_silent_machines_is_refused(map, leaving, silent, refusal):
-    after = changes.reshaped(map(), retire=leaving.split(), may_lower_f=True)
-    if refusal:
-        with pytest.raises(InvalidInput, match=refusal):
-            require_safe(map(), after, silent.split())
-    else:
-        require_safe(map(), after, silent.split())
+def test_a_successor_waits_for_a_disk_that_has_room():
+    world = World(changes.succeeded(grown(5), "m1", Machine("m1+a", "m1", "m1", 7400, "")), free=1000)
+    assert world.after(1, "m1") == {"m1+a": "joining"}
+    world.free = 1200
+    assert world.after(1, "m1") == {"m1": "retiring"}
+
+
+def test_so_does_an_upgrade_that_would_double_a_share():
+    world = World(first := first_map(cluster_file(4)), free=200)
+    assert world.after(1) == {} and world.live.map == first
+
+
+def test_a_move_waits_only_a_minute_for_a_silent_machine():
+    world = World(changes.reshaped(grown(5), [machine(5)]))
+    for seconds, silent, is_excused in (59, "m1", False), (1, "m1", True), (1, "", False):
+        assert world.after(seconds, silent) == {}
+        assert world.live.map.machine("m1").is_excused == is_excused
 
 
 @pytest.mark.parametrize(

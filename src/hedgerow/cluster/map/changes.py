@@ -2,7 +2,8 @@
 
 import itertools
 import random
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import reduce
 from typing import Any
 
@@ -60,6 +61,16 @@ def admitted(map: Map, ids: Collection[str]) -> Map:
     if (old := map.machine(joining[0].succeeds)) and old.stays:
         return replaced(map, old.id, *joining)
     return reshaped(map, [it if map.zones_are_declared else replace(it, zone="") for it in joining])
+
+
+def admissions(map: Map) -> Iterator[tuple[list[Machine], Map]]:
+    """Each group of joining machines that is admitted at once, and the map that admits it."""
+    joining = [it for it in map.machines if it.state == "joining"]
+    for group in filter(
+        None, ([it for it in joining if not it.succeeds], *([it] for it in joining if it.succeeds))
+    ):
+        with suppress(InvalidInput):  # Too many others have died since they were recorded.
+            yield group, admitted(map, [it.id for it in group])
 
 
 def _uninvited(map: Map, joining: Machine) -> Map:
@@ -124,8 +135,7 @@ def replaced(map: Map, id: str, new: Machine) -> Map:
 
 def given_up(map: Map, ids: Collection[str]) -> Map:
     """Wait no more for these retiring machines. Only an operator can tell one that is dead from one that is cut off."""
-    machines = tuple(replace(it, is_given_up=True) if it.id in ids else it for it in map.machines)
-    return map if machines == map.machines else _next(map, machines=machines)
+    return _noting(map, ids, is_given_up=True)
 
 
 def moved(map: Map, id: str, host: str, port: int) -> Map:
@@ -138,9 +148,27 @@ def marked(map: Map, id: str, *, is_dead: bool) -> Map:
     """Begin a move that does without a machine, or takes it back. While rows are short, puts have fewer pieces."""
     if (old := _machine(map, id)).state not in ("active", "dead"):
         raise InvalidInput(f"{old.name} is {old.state}")
+    map = _with_machine(map, replace(old, is_excused=False))
     return _moving(
         map, _with_machines(map, (), {id: "dead" if is_dead else "active"}), map.layout.f, map.layout.k
     )
+
+
+def excused(map: Map, ids: Collection[str]) -> Map:
+    return _noting(map, ids, is_excused=True)
+
+
+def returned(map: Map, id: str) -> Map:
+    """For a machine that was away. It takes a move, unless it has kept its share and nobody has passed it over."""
+    if (old := _machine(map, id)).state == "dead" or old.may_have_last_copies:
+        return marked(map, id, is_dead=False)
+    return _noting(map, [id], is_excused=False)
+
+
+def passed_over(map: Map, ids: Collection[str]) -> Map:
+    """For a keeper, before it goes on without these machines. It may do so only for those that are away, or leave."""
+    absent = {it.id for it in map.machines if it.id in ids and (it.is_away or it.state == "retiring")}
+    return _noting(map, absent, may_have_last_copies=True)
 
 
 def with_voters(map: Map, voters: Collection[str], term: int = 0) -> Map:
@@ -172,6 +200,7 @@ def finished(map: Map) -> Map:
     if len({_machine(map, id).zone for id in map.voters}) <= 2 * map.layout.f:
         raise InvalidInput(f"too few zones vote for the journal to survive {map.layout.f} failures")
     machines = _with_machines(map, (), dict.fromkeys(leaving, "retired"))
+    machines = tuple(it if it.is_away else replace(it, may_have_last_copies=False) for it in machines)
     return _next(map, machines=machines, layouts=(map.layout,), watermark=0)
 
 
@@ -180,6 +209,11 @@ def _machine(map: Map, id: str) -> Machine:
         if machine.id == id and machine.state != "retired":
             return machine
     raise InvalidInput(f"the cluster has no machine {id}")
+
+
+def _noting(map: Map, ids: Collection[str], **fields: bool) -> Map:
+    machines = tuple(replace(it, **fields) if it.id in ids else it for it in map.machines)
+    return map if machines == map.machines else _next(map, machines=machines)
 
 
 def _with_machine(map: Map, changed: Machine) -> Map:

@@ -50,7 +50,7 @@ def coverage(map: Map, epoch: int, reports: Mapping[str, Report]) -> Coverage:
     whole = {id for id in sound if reports[id].whole_at == map.version}
     denying = {id for id in whole if not (sound[id] or reports[id].has_trace)}
     # Whatever its k, an acknowledged object is in more than f zones of some layout.
-    if all(
+    if all(it.id in whole for it in map.witnesses()) and all(
         len({zones[id] for id in it.machines if id not in denying}) <= it.f for it in map.layouts_of(epoch)
     ):
         return Coverage("absent")

@@ -40,6 +40,17 @@ class Machine(msgspec.Struct, frozen=True):
     """Whether it was set apart to vote for its zone."""
     is_given_up: bool = False
     """Whether an operator retired or replaced it while it was down. For as long as it is silent, it counts as empty."""
+    is_excused: bool = False
+    """Whether it has been silent for so long, during a move, that nobody waits for it. It keeps its share."""
+    may_have_last_copies: bool = False
+    """Whether others went on without it, though over f zones had failed, or an object could not be read.
+
+    It lasts until the end of a move that takes the machine back, or retires it.
+    """
+
+    @property
+    def is_away(self) -> bool:
+        return self.state == "dead" or (self.state == "active" and self.is_excused)
 
     @property
     def stays(self) -> bool:
@@ -67,6 +78,11 @@ class Layout(msgspec.Struct, frozen=True):
         indexes = {id: index for index, id in enumerate(machines)}
         cells = [indexes[id] for row in rows for id in row]
         return cls(since, f, k, tuple(indexes), len(rows[0]), struct.pack(f"<{len(cells)}H", *cells))
+
+    @property
+    def fitting_k(self) -> int:
+        """It is less than `k` while dead machines leave the rows too short."""
+        return max(min(self.k, self.width - self.f), 1)
 
     def table(self) -> "NDArray[np.uint16]":
         import numpy as np  # A supervisor does without it.
@@ -143,6 +159,10 @@ class Map(msgspec.Struct, frozen=True):
         return {
             it.id: it.zone for it in self.machines if it.storage and it.state not in ("joining", "retired")
         }
+
+    def witnesses(self) -> list[Machine]:
+        """Without the word of each of these, no object is absent."""
+        return [it for it in self.machines if it.may_have_last_copies]
 
     def wanted_voters(self) -> tuple[str, ...]:
         """One machine of each zone, among those that stay: a living one, one set apart, one that votes already."""

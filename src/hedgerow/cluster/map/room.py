@@ -2,9 +2,11 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from itertools import chain
+from statistics import median
 from typing import NamedTuple
 
-from hedgerow.cluster.map.record import Layout, Map
+from hedgerow.cluster.map.record import SLOTS, Layout, Map
 
 _KEPT_FREE = 0.1
 
@@ -13,21 +15,40 @@ class Room(NamedTuple):
     stored_bytes: int
     free_bytes: int
 
-
-def overfilled(map: Map, rooms: Mapping[str, Room]) -> list[str]:
-    """The names of the machines to which the move would give too much. `rooms` are by id."""
-    before, after = (_shares(map, it) for it in (map.layouts[0], map.layout))
-    names = []
-    for it in map.machines:
-        if it.id in rooms and it.id in before and (growth := after.get(it.id, 0) / before[it.id] - 1) > 0:
-            stored, free = rooms[it.id]
-            if free - stored * growth < (stored + free) * _KEPT_FREE:
-                names.append(it.name)
-    return names
+    @property
+    def spare_bytes(self) -> int:
+        """What a move may take. Other programs' files do not count towards the tenth that it leaves."""
+        return int(self.free_bytes - (self.stored_bytes + self.free_bytes) * _KEPT_FREE)
 
 
-def _shares(map: Map, layout: Layout) -> dict[str, float]:
-    """The bytes that each machine holds for one byte of audio."""
-    zones, k = map.zones(), max(min(layout.k, layout.width - layout.f), 1)
-    sizes = Counter(zones[id] for id in layout.machines)
-    return {id: len(layout.owners(0, k)) / k / layout.width / sizes[zones[id]] for id in layout.machines}
+def overfilled(map: Map, rooms: Mapping[str, Room], *, drops: bool = True) -> list[str]:
+    """The names of the machines to which the move would give too much. `rooms` are by id.
+
+    While a machine is away the move `drops` next to nothing, so the new fragments must fit beside the old.
+    """
+    before, after = _shares(map.layouts[0]), _shares(map.layout)
+    if not drops:
+        old, new = _fragments(map.layouts[0]), _fragments(map.layout)
+        added, every = (Counter(id for id, *_ in it) for it in (new - old, new))
+        after = {id: before.get(id, 0) + after[id] * added[id] / count for id, count in every.items()}
+    audio = {id: rooms[id].stored_bytes / before[id] for id in rooms if id in before}
+    usual = median(audio.values()) if audio else 0
+    growth = {id: audio.get(id, usual) * (after.get(id, 0) - before.get(id, 0)) for id in rooms}
+    growth |= {id: growth[id] - rooms[id].stored_bytes for id in rooms if id not in before}
+    return [
+        it.name for it in map.machines if it.id in rooms and growth[it.id] > max(rooms[it.id].spare_bytes, 0)
+    ]
+
+
+def _fragments(layout: Layout) -> set[tuple[str, int, int, int]]:
+    """The machine, k, slot and number of each that audio has."""
+    k = layout.fitting_k
+    return {
+        (id, k, slot, at * (k > 1)) for slot in range(SLOTS) for at, id in enumerate(layout.owners(slot, k))
+    }
+
+
+def _shares(layout: Layout) -> dict[str, float]:
+    """The bytes that each machine holds for one byte of audio. Zones may have been parted since, so it goes by rows."""
+    of_a_zone = len(layout.owners(0, layout.fitting_k)) / layout.fitting_k / layout.width
+    return {id: of_a_zone * count / SLOTS for id, count in Counter(chain(*layout.rows())).items()}

@@ -12,16 +12,18 @@ from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
+from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.map.room import Room
+from hedgerow.cluster.map.safety import Condition, objection, spare_takers, spare_voters
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
 from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,
 )
-from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
+from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 
@@ -135,8 +137,13 @@ class Survey:
         current = live.map
         if joining := [live.node(it.id) for it in current.machines if it.state == "joining"]:
             answers = zip(joining, await asyncio.gather(*map(self.is_well, joining)), strict=True)
-            late = [node for node, is_well in answers if not is_well] or joining
-            said.append(f"Waiting for {', '.join(node.name for node in late)} to start.")
+            late = [node for node, is_well in answers if not is_well]
+            conditions = {} if late else await self.conditions()
+            reasons = (objection(current, it, conditions) for _, it in changes.admissions(current))
+            if not late and (reason := next(filter(None, reasons), None)):
+                said.append(f"{', '.join(node.name for node in joining)} cannot join yet: {reason}.")
+            else:
+                said.append(f"Waiting for {', '.join(node.name for node in late or joining)} to start.")
         if len(current.layouts) > 1:
             said.append(f"Moving data: {await self._share_moved(current)}.")
             now, after = current.f, current.layout.f
@@ -147,15 +154,38 @@ class Survey:
                 said.append(f"The journal is waiting for {voting.waiting_for}.")
         return " ".join(said)
 
+    async def stranded(self, current: Map) -> int:
+        """How many published objects the end of this map's move would lose, if it waits for nothing else."""
+        heard = (
+            it for it in (await self._all_copies(current)).values() if it and it.version == current.version
+        )
+        return max((it.stranded for it in heard), default=0)
+
+    async def _all_copies(self, current: Map) -> dict[str, NodeStatus | None]:
+        ids = list(current.zones())
+        answers = await asyncio.gather(*(self._copies(self._peers.live.node(id)) for id in ids))
+        return dict(zip(ids, answers, strict=True))
+
     async def _share_moved(self, current: Map) -> str:
-        nodes = [self._peers.live.node(id) for id in current.zones()]
-        answers = await asyncio.gather(*map(self._copies, nodes))
-        heard = [it for it in answers if it]
+        def names(ids: Iterable[str]) -> str:
+            return ", ".join(sorted(self._peers.live.node(id).name for id in ids))
+
+        answers = await self._all_copies(current)
+        if not (heard := [it for it in answers.values() if it]):
+            return "no node says how far it is"
         left = sum(it.to_move if it.version >= current.layout.since else it.objects for it in heard)
         said = f"{max(1 - left / max(sum(it.objects for it in heard), 1), 0):.0%} done"
+        if crowded := answers.keys() & set[str]().union(*(it.crowded for it in heard)):
+            said += f", but the disks of {names(crowded)} take no more"
         if stuck := sum(it.stuck for it in heard):
-            silent = ", ".join(node.name for node, it in zip(nodes, answers, strict=True) if not it)
+            silent = names(id for id, it in answers.items() if not it)
             said += f", but {stuck:,} objects cannot be read" + f" without {silent}" * bool(silent)
+        elif stranded := max(it.stranded for it in heard):
+            leaving = names(it.id for it in current.witnesses() if not it.stays)
+            said += (
+                f", but {stranded:,} or more objects would be lost with {leaving}. "
+                "Bring back what they held, or run `hedgerow cluster accept-loss`"
+            )
         return said
 
     async def is_up(self, node: Node) -> bool:
@@ -169,13 +199,23 @@ class Survey:
         if not status or status.wrong_release() or status.waiting_for:
             return False
         copies, machine = await self._copies(node), self._peers.live.map.machine(node.id)
-        return not node.storage or bool(copies and machine and (copies.whole or machine.state != "joining"))
+        if not (node.storage and copies and machine):
+            return not node.storage
+        return copies.whole or (machine.state != "joining" and copies.version > 0)
 
-    async def room(self, node: Node) -> Room | None:
-        report = await self._report(node)
-        return (
-            None if report.disk_free_bytes is None else Room(report.stored_bytes or 0, report.disk_free_bytes)
-        )
+    async def conditions(self) -> dict[str, Condition]:
+        nodes = self._peers.live.nodes
+        return dict(zip(nodes, await asyncio.gather(*map(self._condition, nodes.values())), strict=True))
+
+    async def _condition(self, node: Node) -> Condition:
+        ask = self._supervisors.own_status
+        if not (status := await ask(node) or await ask(node, _TIMEOUT_SECONDS)) or status.wrong_release():
+            return Condition()
+        works = not (status.waiting_for or (node.refs and not status.is_voter))
+        if not (copies := await self._copies(node)) or copies.hung:
+            return Condition(works=works and not node.storage)
+        room = Room(copies.stored_bytes, copies.disk_free_bytes)
+        return Condition(copies.has_kept_its_disk, works and copies.version > 0, room)
 
     async def report(self, node: Node) -> NodeReport:
         """What can be told without the other nodes."""
@@ -290,6 +330,7 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
 
     No failure is known to be safe while nodes differ on the bucket. Nor is any while an object is beyond repair,
     since each damaged copy may hold the last of some pages. One that is only in history has no copy left to lose.
+    Nor is any while a machine that may have last copies is back, until the others have them.
     """
 
     def left(
@@ -304,14 +345,14 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
     cut_off = {it.zone for it in reports.values() if it.cannot_reach and it.membership != "joining"}
     spare = min(
         *(left(it.f, it.machines, lambda it: it.is_repairing() or it.full) for it in map.layouts),
+        left(spare_takers(map.layout, map.layout.width), map.layout.machines, lambda it: it.full),
         left(map.f, {id for it in map.index for id in it.holders}, lambda it: it.indexing),
-        left(
-            len(map.voters) - majority(map.voters), map.voters, lambda it: not it.refs_serving, by_zone=False
-        ),
+        left(spare_voters(len(map.voters)), map.voters, lambda it: not it.refs_serving, by_zone=False),
     )
     if any(all(reports[id].is_failed() or reports[id].indexing for id in it.holders) for it in map.index):
         spare = min(spare, -1)
     is_in_doubt = _is_harmed(list(reports.values())) or any(it.same_file is False for it in reports.values())
+    is_in_doubt |= any(reports[it.id].up for it in map.witnesses())
     return min(spare, 0) if is_in_doubt else spare
 
 

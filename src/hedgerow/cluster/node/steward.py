@@ -2,17 +2,19 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
-from hedgerow.cluster.map.record import LEAST_OWNERS, Machine, Map
-from hedgerow.cluster.map.room import Room, overfilled
+from hedgerow.cluster.map.record import LEAST_OWNERS, Map
+from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.settings.config import Node
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.errors import Unavailable
 
+EXCUSED_SECONDS = 60
+"""A move waits this long for a silent machine."""
 _POLL_SECONDS = 0.5
 _ROUNDS = 60
 """In the time after which a machine is given up."""
@@ -27,13 +29,13 @@ class Steward:
         live: LiveMap,
         is_leading: Callable[[], bool],
         is_well: Callable[[Node], Awaitable[bool]],
-        room: Callable[[Node], Awaitable[Room | None]],
+        conditions: Callable[[], Awaitable[Mapping[str, Condition]]],
         dead_seconds: float,
     ) -> None:
         self._live = live
         self._is_leading = is_leading
         self._is_well = is_well
-        self._room = room
+        self._conditions = conditions
         self._dead_seconds = dead_seconds
         self._since: dict[str, tuple[bool, float]] = {}
         """By id: whether it is well, and since when."""
@@ -77,47 +79,47 @@ class Steward:
             self._said.clear()
 
     async def _next(self, map: Map, now: float) -> tuple[Map, str] | None:
+        conditions = None
+        for after, what, is_guarded in self._due(map, now):
+            if is_guarded:
+                conditions = conditions or await self._conditions()
+                if reason := objection(map, after, conditions):
+                    self._say_once(f"held back ({what}): {reason}")
+                    continue
+            return after, what
+        return None
+
+    def _due(self, map: Map, now: float) -> Iterator[tuple[Map, str, bool]]:
+        """Each change, the most urgent first, with its words and whether it could do harm."""
         well = {id for id, (is_well, since) in self._since.items() if is_well and since < now}
-        gone = {
-            id for id, (is_well, at) in self._since.items() if not is_well and now - at >= self._dead_seconds
-        }
-        joining = [it for it in map.machines if it.state == "joining"]
-        for group in ([it for it in joining if not it.succeeds], *([it] for it in joining if it.succeeds)):
-            if group and well.issuperset(ids := [it.id for it in group]):
-                with suppress(InvalidInput):  # Too many others have died since they were recorded.
-                    return changes.admitted(
-                        map, ids
-                    ), f"{', '.join(it.name for it in group)} joined the cluster"
+        silences = {id: now - since for id, (is_well, since) in self._since.items() if not is_well}
+        for group, after in changes.admissions(map):
+            if well.issuperset(it.id for it in group):
+                yield after, f"{', '.join(it.name for it in group)} joined the cluster", True
         for it in map.machines:
-            if it.state == "dead" and it.id in well:
-                return changes.marked(
-                    map, it.id, is_dead=False
-                ), f"{it.name} is back, and takes its share again"
-            if it.state == "active" and it.id in gone:
-                nodes = [node for node in self._live.active() if node.id in well]
-                found = zip(nodes, await asyncio.gather(*(self._room(node) for node in nodes)), strict=True)
-                if not (reason := obstacle(map, it, {node.id: room for node, room in found if room})):
-                    return changes.marked(
-                        map, it.id, is_dead=True
-                    ), f"{it.name} is dead: others take its share"
-                if it.id not in self._said:
-                    self._said.add(it.id)
-                    logger.warning("%s is dead, and must be replaced: %s", it.name, reason)
+            if it.is_away and it.id in well:
+                yield changes.returned(map, it.id), f"{it.name} is back, and takes its share again", False
+            elif it.state == "active" and silences.get(it.id, -1) >= self._dead_seconds:
+                others = {map.zones()[id] for id in map.layout.machines if id in well}
+                if it.storage and len(others) < max(map.layout.f + 1, LEAST_OWNERS * (it.zone not in others)):
+                    self._say_once(
+                        f"{it.name} is dead, and must be replaced: no zone is left to take its share"
+                    )
+                else:
+                    dead = changes.marked(map, it.id, is_dead=True)
+                    yield dead, f"{it.name} is dead: others take its share", it.storage
+        awaited = (it for it in map.machines if it.id in map.layout.machines and not it.is_excused)
+        late = {it.id: it.name for it in awaited if silences.get(it.id, 0) >= EXCUSED_SECONDS}
+        if late and len(map.layouts) > 1:
+            yield changes.excused(map, late), f"the move goes on without {', '.join(late.values())}", False
         if not changes.is_in_shape(map) and well.issuperset(self._live.nodes):
-            return changes.reshaped(map), "the objects of an earlier release are being coded and spread anew"
-        return None
+            yield (
+                changes.reshaped(map),
+                "the objects of an earlier release are being coded and spread anew",
+                True,
+            )
 
-
-def obstacle(map: Map, dead: Machine, rooms: Mapping[str, Room]) -> str | None:
-    """Why the others cannot take a machine's share. `rooms` are by id, of those that are well."""
-    if not dead.storage:
-        return None
-    zones, layout = map.zones(), map.layout
-    heard = {zones[id] for id in layout.machines if id in rooms}
-    if len(heard) <= layout.f or len({zones[id] for id in layout.machines if id not in rooms}) > layout.f:
-        return "the others may not have all that it held"
-    if dead.zone not in heard and len(heard) < LEAST_OWNERS:
-        return "every other zone has a whole copy already"
-    if full := overfilled(changes.marked(map, dead.id, is_dead=True), rooms):
-        return f"there is no room for its share on {', '.join(full)}"
-    return None
+    def _say_once(self, words: str) -> None:
+        if words not in self._said:
+            self._said.add(words)
+            logger.warning("%s", words)

@@ -33,7 +33,7 @@ class Holder:
 
     async def report(self, names: Sequence[str], *, verifies: bool) -> Reports:
         """What is damaged or has gone is noted for repair."""
-        disk, version, was_whole = self._disk, self._live.map.version, self._disk.is_whole()
+        disk, version, was_whole = self._disk, self._version(), self._disk.is_whole()
         keys, damaged, unseen = await disk.objects.look(names, verifies=verifies)
 
         def finish() -> Reports:
@@ -54,6 +54,11 @@ class Holder:
                 for name in names
             ]
             is_whole = was_whole and missed is not None and disk.is_whole()
-            return Reports(version if is_whole and version == self._live.map.version else None, found)
+            return Reports(version if is_whole and version == self._version() else None, found)
 
         return await asyncio.to_thread(finish)
+
+    def _version(self) -> int:
+        """A move is not in force here until the disk is fenced, since a put for an older layout may yet land."""
+        map = self._live.map
+        return map.version if len(map.layouts) == 1 or self._disk.fence() >= map.layout.since else 0

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate, chain, pairwise
-from typing import Generic, NamedTuple, TypeAlias, TypeVar
+from typing import Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import msgpack
@@ -153,6 +153,10 @@ Era: TypeAlias = tuple[int, int]
 """The `since` of a map's first layout, and of its last."""
 
 
+Effect: TypeAlias = Literal["frees", "moves", "adds"]
+"""What a mover's gift leads to: its holder drops as much or more, others do, or nobody does."""
+
+
 class Walked(NamedTuple):
     """A mover has placed the objects of its slots whose names sort before `end`."""
 
@@ -177,12 +181,18 @@ class Progress(msgspec.Struct):
     """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
     hung: bool = False
     """Whether its disk has kept a read waiting for so long that others give up on it."""
+    has_kept_its_disk: bool = False
+    """Whether its keeper runs, and knows of no loss since the node was last whole."""
     version: int = 0
     """Of the map that its keeper follows. The rest are given only during a move."""
     to_move: int = 0
     """Those of its objects that the move has yet to pass."""
     stuck: int = 0
     """Objects that hold up the move, since its mover could not read them."""
+    stranded: int = 0
+    """Published objects that the end of the move would lose. Nothing else holds it up."""
+    crowded: list[str] = []
+    """The ids of the machines that had no room for its mover's gifts, or failed to store them."""
     walked: Walked = Walked()
     scans: int = 0
 
@@ -193,6 +203,8 @@ class NodeStatus(Progress, kw_only=True):
     disk_total_bytes: int
     disk_free_bytes: int
     full: bool
+    rooms: dict[Effect, int] = {}
+    """For gifts, in bytes."""
 
 
 PUT = _Put()

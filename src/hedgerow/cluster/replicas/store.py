@@ -165,7 +165,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         with suppress(Unavailable):  # A put may be on newcomers alone.
             is_fresh = bool(await self._peers.live.fresh())
         placement, replies = await self._ask_all(method, request, attrgetter("since"))
-        if not is_fresh:
+        if not is_fresh or any(it.id not in replies for it in placement.map.witnesses()):
             return Partial(_union(placement, replies))
         if len(placement.map.layouts) == 1:
             return _union(placement, replies)

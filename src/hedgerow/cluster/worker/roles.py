@@ -5,7 +5,7 @@ import gc
 import logging
 import os
 import resource
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import cast
 
@@ -41,6 +41,7 @@ from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
+from hedgerow.collect.published import published
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sparing import was_unpublished
 from hedgerow.collect.sweep import was_left_out
@@ -52,6 +53,7 @@ from hedgerow.engine.graph.packs import MOVE_SECONDS
 from hedgerow.engine.identity import Identity, open_store, stamp
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import is_intact
 from hedgerow.storage.refs import Refs
@@ -121,7 +123,7 @@ async def run_home(
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
     dead_seconds = 60 * cluster.dead_after_minutes
-    steward = Steward(peers.live, lambda: refs.leader == me, survey.is_well, survey.room, dead_seconds)
+    steward = Steward(peers.live, lambda: refs.leader == me, survey.is_well, survey.conditions, dead_seconds)
 
     async def logged() -> int:
         return (await ask_status(peers, me)).segments
@@ -176,9 +178,17 @@ async def run_keeper(
         """A producer's first node bundles its values, and the second steps in if they pile up."""
         return dict(zip(Peers.ranked(producer, bundlers()), (1, 8), strict=False)).get(me, 0)
 
+    def roll() -> AsyncIterator[str]:
+        if not engine:
+            raise Unavailable("the store is not open yet")
+        return published(engine)
+
     await when_available(watcher.check_disk)
     keeping = keep(
-        peers, lambda name: needs_no_copy(refs, engine, name), lambda name: is_garbage(refs, engine, name)
+        peers,
+        lambda name: needs_no_copy(refs, engine, name),
+        lambda name: is_garbage(refs, engine, name),
+        None if cluster.s3 else roll,
     )
     await asyncio.gather(keeping, collect(), remove_when_unused(live))
 

@@ -16,11 +16,10 @@ from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import Attempt, outcomes, writers
 from hedgerow.engine.reading import ancestry
 from hedgerow.engine.reading.provenance import known_writers
-from hedgerow.errors import HedgerowError
+from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.notes import REVERTS
 from hedgerow.format.pack import Pointer, StoredCommit
-from hedgerow.storage.objects import Absent
 
 
 @asynccontextmanager
@@ -28,7 +27,7 @@ async def unless_collected(engine: Engine, commit_id: Pointer) -> AsyncIterator[
     """A branch can revert a merge that is not in its history, and earlier releases let that be collected."""
     try:
         yield
-    except Absent:
+    except Unavailable:
         if not await is_collected(engine, commit_id):
             raise
 

@@ -13,10 +13,10 @@ from hedgerow.api import limits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.sorted_tables import SortedTables
-from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, SortedTable, decode, ref_in
-from hedgerow.storage.objects import Absent, epoch_of
+from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Entry, bytes_in, up_to_bytes
 
 
@@ -39,7 +39,7 @@ async def read(
             for at, key in enumerate(keys):
                 if epoch.parked and not found[at] and (value := await engine.tables.get(epoch.parked, key)):
                     found[at] = Entry(value, 0)
-        except Absent:
+        except Unavailable:
             if await _stack(engine) == epoch.parked:
                 raise
         else:
@@ -98,7 +98,7 @@ class Listing:
                         if len(found) >= limit or bytes_in(found) >= most_bytes or run[-1][0] >= end:
                             break
                     return up_to_bytes(found[:limit], most_bytes)
-                except Absent:
+                except Unavailable:
                     if await _stack(self.engine) == stack:
                         raise
 
@@ -111,7 +111,7 @@ async def objects(engine: Engine, wanted: Callable[[int], bool] = lambda _: True
         roots = [table.root for table in stack if wanted(epoch_of(table.root))]
         try:
             return [name for root in roots async for names in tables.objects(root) for name in names]
-        except Absent:
+        except Unavailable:
             if await _stack(engine) == stack:
                 raise
 

@@ -15,11 +15,11 @@ from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
-from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.commit_ids import is_collected, resolve_commit
 from hedgerow.engine.operations.operation import resolve
 from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
-from hedgerow.errors import InvalidInput
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
@@ -155,9 +155,10 @@ async def _expecting(engine: Engine, commit_ids: list[str]) -> AsyncIterator[Non
             raise InvalidInput(f"{commit_id!r:.80} is not a commit id")
     try:
         yield
-    except Absent:
+    except Unavailable as error:
         for commit_id in commit_ids:
-            await resolve_commit(engine, commit_id)
+            if isinstance(error, Absent) or await is_collected(engine, commit_id):
+                await resolve_commit(engine, commit_id)
         raise
 
 

@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder_refs import cached_pages
+from hedgerow.storage import cached_pages
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.folder_refs.sqlite_layout import WAL_HEADER_BYTES, Index
 from hedgerow.storage.mounts import forget_names, refresh

@@ -6,7 +6,8 @@ from functools import partial
 from itertools import groupby
 from typing import NamedTuple
 
-from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment
+from hedgerow.storage.cached_pages import read_past
+from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment, is_sound
 from hedgerow.storage.coding.keys import WHOLE, Given, Read, held_of, name_of
 from hedgerow.storage.folder import read_cached
 from hedgerow.storage.object_logs.listing import Listing
@@ -55,6 +56,26 @@ class HeldObjects(LoggedObjects):
             if await self._in_thread("read", partial(work, epoch)):
                 await self.sync(epoch)
         return looked
+
+    async def size_on_disk(self, key: str) -> int | None:
+        """None unless the disk itself has it intact. Unlike `look`, it leaves the page cache as it is."""
+
+        def logged(listing: Listing) -> int | None:
+            found = listing.find(hash_of(key))
+            listing.log.skips_the_cache = True
+            try:
+                return next((it.length for it in found if listing.log.is_intact(it)), None)
+            finally:
+                listing.log.skips_the_cache = False
+
+        def work() -> int | None:
+            if not self.has_file(key):
+                return self._with_log(epoch_of(key), logged)
+            with suppress(OSError), open(self.file(key), "rb") as file:
+                return len(data) if is_sound(key, data := read_past(file.fileno())) else None
+            return None
+
+        return await self._in_thread("read", work)
 
     def _verify(self, epoch: int, keys: list[str], looked: Looked) -> None:
         def intact(listing: Listing) -> set[bytes]:

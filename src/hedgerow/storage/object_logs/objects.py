@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cold
+from hedgerow.storage import cached_pages, cold
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.coding.keys import KEY, Held, held_of, key_of, name_of
 from hedgerow.storage.folder import FolderObjects
@@ -149,8 +149,18 @@ class LoggedObjects(FolderObjects):
 
     async def settle(self, epoch: int, names: Iterable[str]) -> None:
         """After this, `get` gives a copy of these only if the disk has it. Call `sync` too before vouching for one."""
-        settle = partial(Listing.settle, digests=set(map(hash_of, names)))
-        await self._in_thread("write", partial(self._with_log, epoch, settle))
+        wanted = set(names)
+
+        def work() -> None:
+            self._with_log(epoch, partial(Listing.settle, digests=set(map(hash_of, wanted))))
+            for key in self._files_of(epoch, wanted):
+                with (
+                    suppress(OSError),
+                    open(self.file(key), "rb") as file,
+                ):  # The read will meet the error too.
+                    cached_pages.forget(file.fileno())
+
+        await self._in_thread("write", work)
 
     async def sync(self, epoch: int) -> None:
         await super().sync(epoch)
@@ -211,10 +221,18 @@ class LoggedObjects(FolderObjects):
             wanted, prefix = set(group), epoch_prefix(epoch)
             logged = self._with_log(epoch, partial(Listing.search_all, digests=set(map(hash_of, wanted))))
             keys.update(prefix + record.digest.hex() for record in logged or ())
-            with suppress(FileNotFoundError, NotADirectoryError):
-                files = os.listdir(self.epoch_folder(epoch))
-                keys.update(file for file in files if name_of(file) in wanted and KEY.fullmatch(file))
+            keys.update(self._files_of(epoch, wanted))
         return {name: list(group) for name, group in groupby(sorted(keys), name_of)}
+
+    def _files_of(self, epoch: int, names: set[str]) -> list[str]:
+        try:
+            return [
+                it
+                for it in os.listdir(self.epoch_folder(epoch))
+                if name_of(it) in names and KEY.fullmatch(it)
+            ]
+        except (FileNotFoundError, NotADirectoryError):
+            return []
 
     async def delete(self, names: Sequence[str]) -> None:
         """It reads each index whole, since a damaged one must not hide a fragment."""

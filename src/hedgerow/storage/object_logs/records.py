@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_digest
 
+from hedgerow.storage.cached_pages import pread_past
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.folder import read_without_waiting
 from hedgerow.storage.objects import Bytes, epoch_prefix
@@ -116,6 +117,7 @@ class LogFile:
         self.epoch = epoch
         self.waits = waits
         self.met_bad_sector = False
+        self.skips_the_cache = False
         self.status = os.fstat(descriptor)
         self.size = self.status.st_size
         self._ahead: tuple[int, Bytes] = 0, b""
@@ -207,7 +209,7 @@ class LogFile:
         in_block = min(length, _BLOCK_BYTES - offset % _BLOCK_BYTES)
         for tried in sorted({length, in_block}, reverse=True):
             try:
-                return os.pread(descriptor, tried, offset)
+                return (pread_past if self.skips_the_cache else os.pread)(descriptor, tried, offset)
             except OSError as error:
                 if error.errno != errno.EIO:
                     raise

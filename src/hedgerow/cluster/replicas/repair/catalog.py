@@ -55,6 +55,8 @@ NOTES_LEFT = 4
 FEEDS_KEPT = 64
 SETTLED_SECONDS = 2
 """A file's times are coarse: until they are this old, a second change could leave them as they were."""
+EMPTIED = "emptied"
+"""This note says that the disk is new, or has lost objects. It stays until the node is whole."""
 NO_EPOCH = 1 << 32
 _NO_FOLDER = b""
 
@@ -179,6 +181,8 @@ class Catalog:
 
     def _begin(self) -> CatalogFile:
         self._disk.want_vanished()
+        if self._disk.wanted() or not self._changes.receipts():
+            (self._disk.notes / EMPTIED).touch()
         own_files.remove(self._disk.notes / "catalog", EPOCH)  # These two are of earlier releases.
         (self._disk.notes / "feed").unlink(missing_ok=True)
         file = CatalogFile(self._disk.catalog, Summary(os.urandom(16).hex()))

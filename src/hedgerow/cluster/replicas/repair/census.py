@@ -1,6 +1,7 @@
 """All machines' catalogs side by side, a page at a time, in the order of names."""
 
 from collections.abc import Collection, Mapping
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from hedgerow.cluster.replicas.names import (
     END,
     NAME,
     Entries,
+    Mask,
     are_among,
     distinct,
     entries_in,
@@ -24,7 +26,14 @@ from hedgerow.cluster.replicas.names import (
     pack,
     slots_of,
 )
-from hedgerow.cluster.replicas.repair.duties import are_in_place, are_numbered_for, owners_of, zone_positions
+from hedgerow.cluster.replicas.repair.duties import (
+    are_in_place,
+    are_numbered_for,
+    are_owned,
+    owners_of,
+    positions,
+    zone_positions,
+)
 from hedgerow.cluster.replicas.repair.messages import ListPage, ListRequest
 
 PAGE_ENTRIES = 50_000
@@ -78,9 +87,18 @@ class Census(NamedTuple):
         layout, every = self.map.layout, joined(self.held.values())
         stray = [entries[~are_in_place(entries, layout, id)] for id, entries in self.held.items()]
         encodings, counts = _counted(every)
-        short = encodings[counts != np.minimum(owners_of(encodings, layout.f), layout.width)]
+        short = encodings[(counts != _owners(encodings, layout)) | self._are_thinned(encodings)]
         missed = self.wanted[~are_among(self.wanted, encodings, NAME)]
         return joined([every[are_among(every, distinct(joined([*stray, short])), NAME)], missed])
+
+    def _are_thinned(self, entries: Entries) -> Mask:
+        """Whether a silent leaver takes a fragment that nobody is to replace. The rest look tidy, but are unread."""
+        found = np.zeros(len(entries), np.bool_)
+        silent = [it.id for it in self.map.machines if it.state == "retiring" and it.id not in self.held]
+        for old, id in product(self.map.layouts[:-1], silent):
+            has_fewer = _owners(entries, self.map.layout) < _owners(entries, old)
+            found |= has_fewer & are_owned(entries, positions(old, id), old.f)
+        return found
 
     def scarce(self) -> dict[str, Entries]:
         """By id, the entries of each object that these machines do not cover in any one layout."""
@@ -100,6 +118,10 @@ class Census(NamedTuple):
 def within(map: Map, layout: Layout, entries: Entries) -> Entries:
     """Those for whose epochs this layout still counts."""
     return entries if layout is map.layout else entries[epochs_of(entries) >= map.watermark]
+
+
+def _owners(entries: Entries, layout: Layout) -> np.typing.NDArray[np.intp]:
+    return np.minimum(owners_of(entries, layout.f), layout.width)
 
 
 def _counted(entries: Entries) -> tuple[Entries, np.typing.NDArray[np.intp]]:

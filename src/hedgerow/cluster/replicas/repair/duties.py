@@ -49,13 +49,16 @@ def are_numbered_for(entries: Entries, at: Positions) -> Mask:
     return np.asarray(np.where(ks_of(entries) == 1, places != NOWHERE, numbers_of(entries) == places))
 
 
-def are_in_place(sorted_entries: Entries, layout: Layout, id: str) -> Mask:
-    """Whether each is what a put would give this machine, with all machines up.
+def have_the_usual_k(entries: Entries, layout: Layout) -> Mask:
+    """A short last piece does not show that its k is too low, but the object's other fragments do."""
+    ks, most = ks_of(entries), layout.fitting_k
+    return np.asarray((ks == most) | ((ks < most) & ~are_long(entries)))
 
-    A short last piece does not show that its k is too low, but the object's other fragments do.
-    """
-    at, ks, names = positions(layout, id), ks_of(sorted_entries), names_of(sorted_entries)
-    found: Mask = (ks == layout.k) | ((ks < layout.k) & ~are_long(sorted_entries))
+
+def are_in_place(sorted_entries: Entries, layout: Layout, id: str) -> Mask:
+    """Whether each is what a put would give this machine, with all machines up."""
+    at, names = positions(layout, id), names_of(sorted_entries)
+    found = have_the_usual_k(sorted_entries, layout)
     found &= are_owned(sorted_entries, at, layout.f) & are_numbered_for(sorted_entries, at)
     found[:-1] &= names[:-1] != names[1:]
     return found

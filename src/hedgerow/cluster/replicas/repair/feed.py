@@ -11,7 +11,7 @@ from hedgerow.cluster.replicas.catalog_file import Summary, reading
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Cursor, Era
 from hedgerow.cluster.replicas.names import epoch_at, joined
-from hedgerow.cluster.replicas.repair.duties import are_owned, era_of
+from hedgerow.cluster.replicas.repair.duties import are_owned, era_of, have_the_usual_k
 from hedgerow.cluster.replicas.repair.messages import FeedPage, FeedRequest
 
 PAGE_NAMES = 50_000
@@ -34,7 +34,10 @@ class Feed:
                 position_in(summary, request.cursor) if len(at) else end
             ):
                 entries.append(batch[are_owned(batch, at, request.f)])
-                if position > settled and len(entries[-1]) < len(batch):
+                # An owner passes over a low k if it has a higher one, though that may not cover the object yet.
+                if len(entries[-1]) < len(batch) and (
+                    position > settled or not have_the_usual_k(batch, self._live.map.layout).all()
+                ):
                     unsettled.add(epoch_at(batch[:1].tobytes()))
                 if (room := room - len(batch)) <= 0:
                     end = position

@@ -4,6 +4,7 @@ A node that offers a copy gives it. One that offers a fragment makes ours, so th
 """
 
 import asyncio
+from contextlib import suppress
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
@@ -13,19 +14,20 @@ from hedgerow.cluster.replicas.repair.census import unheard
 from hedgerow.cluster.replicas.repair.making import Maker, sound
 from hedgerow.cluster.replicas.repair.messages import MAKE
 from hedgerow.cluster.replicas.repair.plans import decoding
+from hedgerow.cluster.replicas.repair.rooms import LEAST_ROOM_BYTES
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.format.payloads import PART_BYTES
 from hedgerow.storage.coding.keys import name_of
 from hedgerow.util.tasks import map_limited
 
 BATCHES_AT_ONCE = 8
 BATCHES_A_SOURCE = 2
+MOST_PUT_OFF = 1000
+"""Beyond this many keys that wait for the keeper, a failure is no fault of single objects."""
 
 
 def is_full(disk: Disk) -> bool:
-    """Whether it would refuse a part of a payload, which may come with a smaller object."""
-    return disk.objects.room() < 2 * PART_BYTES
+    return disk.objects.room() < LEAST_ROOM_BYTES
 
 
 class Fetcher:
@@ -74,20 +76,34 @@ class Fetcher:
         given = await sound(given)
         if failed := [key for key in keys if key not in given]:
             given |= await self._maker.make(failed)
-        await self._disk.put_fetched(given)
+        await self._store(given)
         if failed := [key for key in failed if key not in given]:
             await self._leave_traces(failed)
+
+    async def _store(self, given: dict[str, bytes]) -> None:
+        """What the disk refuses is left to the keeper, so that it holds up no other object."""
+        with suppress(Unavailable):
+            return await self._disk.put_fetched(given)
+        if is_full(self._disk) or len(self._disk.wanted()) > MOST_PUT_OFF:
+            raise Unavailable("the disk does not take what is fetched")
+        for key in given:
+            self._disk.want(key)
 
     async def _leave_traces(self, keys: list[str]) -> None:
         """We may have acknowledged these, and must not deny them. The keeper tries again for each."""
         map = self._peers.live.map
         sightings = await self._maker.look(map, sorted({name_of(key) for key in keys}))
+        are_many = len(keys) + len(self._disk.wanted()) > MOST_PUT_OFF
+        away = {it.id for it in map.witnesses() if it.is_away}
         for key in keys:
             sighting = sightings[name := name_of(key)]
             if sighting.is_deleted and not decoding(sighting.holdings):
                 continue
             if key != name and any(sighting.holdings.values()) and sighting.is_leftover(map, name):
                 continue
-            if len(unheard(map, map.layout, sighting.holdings)) >= map.layout.f + (key == name):
+            are_few = len(unheard(map, map.layout, {*sighting.holdings, *away})) >= map.layout.f + (
+                key == name
+            )
+            if are_few and (are_many or not self._disk.is_whole()):
                 raise Unavailable(f"too few machines answer to rebuild {key}")
             self._disk.want(key)

@@ -16,7 +16,7 @@ import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.record import SLOTS, Layout, Map
+from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
 from hedgerow.cluster.replicas.messages import Cursor
 from hedgerow.cluster.replicas.names import (
     END,
@@ -46,7 +46,7 @@ LATE_SECONDS = 3 * BACKLOG_SECONDS
 STALLED_SECONDS = 4
 """A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
 GONE_SECONDS = 20
-"""A machine that the map calls dead or given up is gone once it has been silent for this long."""
+"""A machine that the map calls away or given up is gone once it has been silent for this long."""
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 CATCH_UP_POLLS_A_SECOND = 40
@@ -152,7 +152,7 @@ class Follower:
         while True:
             await asyncio.sleep(CATCH_UP_POLL_SECONDS / 2)
             with suppress(Unavailable):
-                if self._is_caught_up() and await self._fetch_spares():
+                if await self._is_caught_up() and await self._fetch_spares():
                     return
 
     async def _recall_movers(self) -> Map:
@@ -165,33 +165,41 @@ class Follower:
     def _drained(self, *, while_whole: bool) -> set[str]:
         return {it.node.id for it in self.sources if it.is_drained(while_whole=while_whole)}
 
-    def _is_caught_up(self) -> bool:
-        drained = self._drained(while_whole=False)
-        self.waiting_for = [it.node.name for it in self.sources if it.node.id not in drained]
-        return self._are_enough(drained, self._drained(while_whole=True))
+    async def _is_caught_up(self) -> bool:
+        heard, whole = self._drained(while_whole=False), self._drained(while_whole=True)
+        self.waiting_for = [it.node.name for it in self.sources if it.node.id not in heard]
+        return await self._make_do_with(heard, whole)
 
-    def _are_enough(self, heard: Collection[str], whole: Collection[str]) -> bool:
+    async def _make_do_with(self, heard: Collection[str], whole: Collection[str]) -> bool:
+        """The map must note the doubt before any machine counts as empty."""
+
+        def noted() -> set[str]:
+            return {it.id for it in self._gone() if it.may_have_last_copies}
+
+        gone = {it.id for it in self._gone()}
+        if not self._are_enough(heard, whole, noted()) and self._are_enough(heard, whole, gone):
+            await self._peers.live.change(lambda map: changes.passed_over(map, gone))
+        return self._are_enough(heard, whole, noted())
+
+    def _gone(self) -> list[Machine]:
+        silent = {it.node.id for it in self.sources if it.is_long_silent()}
+        silent &= set[str]().union(*(it.machines for it in self._layouts()))
+        return [
+            it for it in self._peers.live.map.machines if it.id in silent and (it.is_away or it.is_given_up)
+        ]
+
+    def _are_enough(self, heard: Collection[str], whole: Collection[str], empty: Collection[str]) -> bool:
         """What we acknowledged reached f other zones too. So one of them still has it, and so do any that are whole.
 
-        Machines that are gone count as empty, as far as the promise covers their loss. Otherwise those that restart
-        beside one would never be whole, and it could never be moved from. Only an operator can give up all f.
+        Up to f zones that are gone count as `empty`. Otherwise those that restart beside one would never be whole,
+        and it could never be moved from.
         """
-        silent = {it.node.id for it in self.sources if it.is_long_silent()}
-        gone = [it for it in self._peers.live.map.machines if it.id in silent]
-        dead, given_up = (
-            {it.id for it in gone if it.state == "dead"},
-            {it.id for it in gone if it.is_given_up},
-        )
 
         def is_enough_in(layout: Layout) -> bool:
             def without(*ids: Collection[str]) -> int:
                 return len(unheard(self._map, layout, set[str]().union(*ids)) - {self._map.zones()[self._me]})
 
-            return (
-                without(whole) < layout.f
-                or (without(heard) < layout.f and not without(heard, given_up, dead))
-                or (without(heard) <= layout.f and not without(heard, given_up))
-            )
+            return without(whole) < layout.f or (without(heard) <= layout.f and not without(heard, empty))
 
         return all(map(is_enough_in, self._layouts()))
 
@@ -219,7 +227,7 @@ class Follower:
         nodes = [self._peers.live.node(id) for id in sorted({self._me, *self._drained(while_whole=False)})]
         pages = await self._stragglers.each(LIST, nodes, ListRequest(start, last_epoch, b"\1" * SLOTS))
         whole = {id for id, page in pages.items() if page.whole}
-        return Census.of(self._map, pages) if self._are_enough(pages, whole) else None
+        return Census.of(self._map, pages) if await self._make_do_with(pages, whole) else None
 
     async def _fetch_scarce(self, census: Census) -> None:
         def ours(entries: Entries, layout: Layout) -> Entries:
@@ -284,7 +292,7 @@ class Follower:
     def _to_keep(self, kept: Cursor, page: FeedPage) -> Cursor:
         """A spare may yet be sent a copy that it has passed over, so a start goes back to what some owner lacked."""
         feed_id, position = page.cursor
-        if len((layout := self._map.layout).owners(0, 1)) == layout.width:
+        if len((layout := self._map.layout).owners(0, 1)) == len(layout.machines):
             return page.cursor
         position = min(position, page.settled)
         return (

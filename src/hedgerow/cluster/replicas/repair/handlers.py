@@ -12,12 +12,14 @@ from hedgerow.cluster.replicas.repair.census import list_page
 from hedgerow.cluster.replicas.repair.drops import Drops
 from hedgerow.cluster.replicas.repair.feed import Feed
 from hedgerow.cluster.replicas.repair.making import Maker, sound
-from hedgerow.cluster.replicas.repair.messages import Gift, Versioned
+from hedgerow.cluster.replicas.repair.messages import Gift, Receipt, Versioned
 from hedgerow.cluster.replicas.repair.placing import digest
+from hedgerow.cluster.replicas.repair.rooms import rooms_of
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import name_of
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.reserve import using_reserve
 
 BUSY_SECONDS = 0.5
 """A node counts as busy for this long after a user's put or read."""
@@ -25,14 +27,27 @@ BUSY_SECONDS = 0.5
 
 def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
     feed, maker, drops = Feed(peers.live, disk), Maker(disk, peers), Drops(disk.notes)
+    arriving_bytes = 0
 
-    async def give(gift: Gift) -> bool:
-        stored = await sound(gift.stored)
+    async def give(gift: Gift) -> Receipt:
+        nonlocal arriving_bytes
+        stored = gift.stored if gift.may_be_damaged else await sound(gift.stored)
         for key in () if gift.replaces else await asyncio.to_thread(disk.objects.holding, stored):
             del stored[key]
-        with putting_cold():
-            await disk.put_fetched(stored, replaces=gift.replaces, undeletes=gift.undeletes)
-        return time.monotonic() < disk.used_at + BUSY_SECONDS
+        rooms, size_bytes, crowded_out = rooms_of(disk, disk.progress().stored_bytes), 0, []
+        for key in list(stored):
+            if arriving_bytes + size_bytes + len(stored[key]) <= rooms[gift.effects[key]]:
+                size_bytes += len(stored[key])
+            else:
+                crowded_out.append(key)
+                del stored[key]
+        arriving_bytes += size_bytes
+        try:
+            with putting_cold(), using_reserve():
+                await disk.put_fetched(stored, replaces=gift.replaces, undeletes=gift.undeletes)
+        finally:
+            arriving_bytes -= size_bytes
+        return Receipt(time.monotonic() < disk.used_at + BUSY_SECONDS, crowded_out)
 
     async def read_back(request: Versioned) -> list[bytes | None]:
         if disk.progress().version < request.version:
@@ -43,6 +58,8 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
         found = await maker.fetch(peers.live.me.id, sorted(request.keys))
         for epoch in sorted(set(map(epoch_of, found))):
             await disk.objects.sync(epoch)
+        if disk.fence() > request.version:
+            raise Unavailable("the disk may have been listed for a newer layout before these came")
         return [digest(found[key]) if key in found else None for key in request.keys]
 
     return {

@@ -3,26 +3,30 @@
 import asyncio
 import logging
 import random
+import sqlite3
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import closing, suppress
 from time import monotonic, thread_time
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Cursor, Progress
 from hedgerow.cluster.replicas.names import unpack
-from hedgerow.cluster.replicas.repair.catalog import NO_EPOCH, Catalog, CatalogThread
+from hedgerow.cluster.replicas.repair.catalog import EMPTIED, NO_EPOCH, Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.duties import era_of
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
 from hedgerow.cluster.replicas.repair.following import Follower
 from hedgerow.cluster.replicas.repair.making import Maker, encoded
 from hedgerow.cluster.replicas.repair.mover import Mover
 from hedgerow.cluster.replicas.repair.plans import decoding
+from hedgerow.cluster.replicas.repair.roll_call import Published
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import name_of
-from hedgerow.storage.objects import Absent, Damaged, Lost, epoch_of
+from hedgerow.storage.objects import Damaged, Lost, epoch_of
 
 SCAN_SECONDS = 0.3
 SCAN_CPU_SHARE = 0.05
@@ -43,8 +47,9 @@ async def keep(
     peers: Peers,
     is_unpublished: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False),
     is_garbage: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False),
+    published: Published | None = None,
 ) -> None:
-    """Run until cancelled, from a fresh map. After any surprise, lost files included, begin with a new catalog.
+    """Run until cancelled, from a fresh map. After any surprise, lost files included, catch up again.
 
     Nobody misses what is unpublished. But a move may leave behind only garbage, which never will be published.
     """
@@ -55,13 +60,27 @@ async def keep(
         try:
             with closing(CatalogThread()) as catalog:
                 followed = await catalog.open(disk, map := peers.live.map, me.id)
-                await Keeper(map, disk, peers, catalog, followed, is_unpublished, is_garbage).run()
+                await Keeper(map, disk, peers, catalog, followed, is_unpublished, is_garbage, published).run()
         except* Exception as errors:
             logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
-            await asyncio.to_thread(disk.want_vanished)
             with suppress(OSError):
-                disk.catalog.unlink()
+                disk.report(replace(disk.progress(), has_kept_its_disk=False, version=0))
+            if not _is_no_fault_of_the_catalog(errors):
+                await asyncio.to_thread(disk.want_vanished)
+                with suppress(OSError):
+                    disk.catalog.unlink()
         await asyncio.sleep(1)
+
+
+def _is_no_fault_of_the_catalog(error: BaseException) -> bool:
+    """A new one lists the whole disk, and follows every feed from its start. It would not cure a lack of room."""
+    if isinstance(error, BaseExceptionGroup):
+        return all(map(_is_no_fault_of_the_catalog, error.exceptions))
+    lacks = sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_BUSY
+    return (
+        isinstance(error, OSError | Unavailable | MemoryError)
+        or getattr(error, "sqlite_errorcode", 0) in lacks
+    )
 
 
 class Keeper:
@@ -74,6 +93,7 @@ class Keeper:
         followed: Mapping[str, Cursor],
         is_unpublished: Callable[[str], Awaitable[bool]],
         is_garbage: Callable[[str], Awaitable[bool]],
+        published: Published | None,
     ) -> None:
         self._disk = disk
         self._peers = peers
@@ -88,7 +108,7 @@ class Keeper:
         self._maker = Maker(disk, peers)
         self._fetcher = Fetcher(disk, peers, catalog, self._maker)
         self._follower = Follower(map, peers, catalog, self._fetcher, followed, self._whole)
-        self._mover = Mover(peers, catalog, self._maker, is_garbage)
+        self._mover = Mover(peers, catalog, self._maker, is_garbage, published)
 
     async def run(self) -> None:
         await self._scan()
@@ -112,6 +132,7 @@ class Keeper:
 
     async def _stay_whole(self) -> NoReturn:
         await self._whole.wait()
+        (self._disk.notes / EMPTIED).unlink(missing_ok=True)
         await self._scan()  # What it could not rebuild must count as missing from the first.
         with self._disk.declared_whole():
             logger.info("%s has caught up, and is whole", self._live.me.name)
@@ -150,11 +171,14 @@ class Keeper:
                 beyond_repair=len(lost.union(name_of(key) for key in missing & self._beyond_repair.copy())),
                 only_in_history=len(lost & self._disk.losses.only_in_history()),
                 hung=self._disk.is_hung(),
+                has_kept_its_disk=not (self._disk.notes / EMPTIED).exists(),
                 version=map.version,
             )
             if len(map.layouts) > 1:
                 progress.walked, progress.scans = mover.walked, held.scans
-                progress.to_move, progress.stuck = catalog.count_from(mover.passed), mover.stuck
+                progress.to_move, progress.crowded = catalog.count_from(mover.passed), mover.crowded
+                stuck, stranded = mover.missed(map)
+                progress.stuck, progress.stranded = mover.stuck + stuck, 0 if stuck else stranded
             self._disk.report(progress)
             return thread_time() - began
 
@@ -176,8 +200,7 @@ class Keeper:
                 data = await self._maker.reader.get(name, None)
             except Damaged:
                 self._beyond_repair.add(key)
-                if key in self._torn or await self._is_unpublished(name):
-                    self._torn[key] = monotonic() + TORN_RETRY_SECONDS
+                await self._note_if_torn(key)
                 raise
             except Lost:
                 # What is damaged here, and what most zones never had, was never acknowledged.
@@ -186,6 +209,10 @@ class Keeper:
                     and not (await self._maker.look(self._live.map, [name]))[name].is_deleted
                 ):
                     self._disk.losses.note(name)
+            except Unavailable:
+                if self._live.map.witnesses():  # No proof will come while they are silent.
+                    await self._note_if_torn(key)
+                raise
             else:
                 self._torn.pop(key, None)
                 self._beyond_repair.discard(key)
@@ -195,6 +222,10 @@ class Keeper:
         self._disk.stop_wanting(key)
         self._beyond_repair.discard(key)
         self._torn.pop(key, None)
+
+    async def _note_if_torn(self, key: str) -> None:
+        if key in self._torn or await self._is_unpublished(name_of(key)):
+            self._torn[key] = monotonic() + TORN_RETRY_SECONDS
 
     async def _is_deleted(self, key: str) -> bool:
         """Once it cannot be read, another machine's note will do."""
@@ -228,16 +259,12 @@ class Keeper:
     async def _scrub_epoch(self, epoch: int) -> None:
         owed_bytes = 0
         for key in unpack(await self._catalog.call(Catalog.entries, epoch)):
-            cost = SCRUB_LEAST_COST_BYTES
-            try:
-                cost = max(cost, len(await self._disk.objects.get(key)))
-            except Damaged:
-                self._disk.want(key)
-            except Absent:
-                await self._disk.verify(key)  # Its record's header may be damaged.
-            except Unavailable:
-                pass
-            if (owed_bytes := owed_bytes + cost) >= SCRUB_STEP_BYTES:
+            size_bytes = None
+            with suppress(Unavailable):
+                if (size_bytes := await self._disk.objects.size_on_disk(key)) is None:
+                    await self._disk.objects.settle(epoch, [name_of(key)])
+                    await self._disk.verify(key)
+            if (owed_bytes := owed_bytes + max(size_bytes or 0, SCRUB_LEAST_COST_BYTES)) >= SCRUB_STEP_BYTES:
                 await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
                 owed_bytes = 0
         await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)

@@ -35,13 +35,18 @@ class Sighting:
     """Whether any has noted its deletion."""
     whole: set[str]
 
+    def among(self, map: Map, team: Collection[str]) -> dict[str, list[Held]]:
+        """The holdings, as if the last layout's other machines had not answered."""
+        return {id: held for id, held in self.holdings.items() if id in team or id not in map.layout.machines}
+
     def is_leftover(self, map: Map, name: str) -> bool:
         """Whether too few can ever have had it for a put to end: it is torn, under way, or being deleted.
 
         Of the zones that are not whole, at most f have lost anything. Machines outside a layout count too, unless
         they are given up: an earlier move may have passed what only a dead one could complete.
         """
-        if decoding(self.holdings):
+        witnesses = (it for it in map.witnesses() if it.id not in self.whole and not it.is_given_up)
+        if decoding(self.holdings) or any(not it.is_away or self._may_leave(map) for it in witnesses):
             return False
         zones, given_up = map.zones(), {it.id for it in map.machines if it.is_given_up}
         for k in {1, *(k for held in self.holdings.values() for k, _ in held)}:
@@ -59,10 +64,17 @@ class Sighting:
 
     def can_await_the_dead(self, map: Map) -> bool:
         """Whether only a dead machine could complete it, and the move's end takes none of it away."""
-        living = {it.id for it in map.machines if it.storage and it.state == "active"}
+        living = {it.id for it in map.machines if it.storage and it.state == "active" and not it.is_away}
+        return living <= self.whole and not (self._may_leave(map) or decoding(self.holdings))
+
+    def given_up(self, map: Map) -> set[str]:
+        """The silent machines for which the move does not wait."""
+        return {it.id for it in map.machines if it.is_given_up} & map.zones().keys() - self.holdings.keys()
+
+    def _may_leave(self, map: Map) -> bool:
+        """Whether a retiring machine might take some of it along."""
         leaving = [it for it in map.machines if it.storage and it.state == "retiring"]
-        may_leave = any(self.holdings.get(it.id, not it.is_given_up) for it in leaving)
-        return living <= self.whole and not (may_leave or decoding(self.holdings))
+        return any(self.holdings.get(it.id, not it.is_given_up) for it in leaving)
 
 
 class Maker:
@@ -85,7 +97,7 @@ class Maker:
         with suppress(TimeoutError):  # However few answer, their objects need not wait for the rest.
             async with asyncio.timeout(_LOOK_SECONDS):
                 replies |= await self.stragglers.each(SKIM, nodes, names, note)
-        whole = {id for id, reply in replies.items() if reply.whole_at is not None}
+        whole = {id for id, reply in replies.items() if (reply.whole_at or 0) >= map.layout.since}
         sightings = [Sighting({}, [], False, whole) for _ in names]
         for id, reply in replies.items():
             for sighting, found in zip(sightings, reply.found, strict=True):
@@ -114,7 +126,7 @@ class Maker:
             try:
                 objects[name] = await self.reader.get(name, None)
             except Unavailable as error:
-                failures[name] = error
+                failures[name] = error.with_traceback(None)
 
         await asyncio.gather(*map(fetch_share, shares))
         objects = await offload(sum(map(len, stored.values())), _decoded, sources, stored)

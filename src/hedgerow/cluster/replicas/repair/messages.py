@@ -3,7 +3,7 @@
 import msgspec
 
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.replicas.messages import Cursor, Era
+from hedgerow.cluster.replicas.messages import Cursor, Effect, Era
 
 
 class FeedRequest(msgspec.Struct):
@@ -58,6 +58,15 @@ class Gift(msgspec.Struct):
     """Whether to write even those that the holder has."""
     undeletes: list[str]
     """The names to store even if the holder has noted them as deleted."""
+    effects: dict[str, Effect]
+    """By key."""
+    may_be_damaged: bool = False
+
+
+class Receipt(msgspec.Struct):
+    are_users_busy: bool = False
+    crowded_out: list[str] = []
+    """The keys for which it has no room."""
 
 
 class Versioned(msgspec.Struct):
@@ -70,8 +79,7 @@ FEED = Method[FeedRequest, FeedPage]("blobs", "feed")
 LIST = Method[ListRequest, ListPage]("blobs", "list")
 MAKE = Method[list[str], dict[str, bytes]]("blobs", "make")
 """Rebuild these fragments from those of any machines, and answer with those that could be."""
-GIVE = Method[Gift, bool]("blobs", "give")
-"""It answers whether users are keeping the node busy."""
+GIVE = Method[Gift, Receipt]("blobs", "give")
 READ_BACK = Method[Versioned, list[bytes | None]]("blobs", "read_back")
 """The digest of what is durably stored under each key. No drop for an older map will take it away."""
 DROP = Method[Versioned, None]("blobs", "drop")

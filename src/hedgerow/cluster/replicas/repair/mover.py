@@ -9,6 +9,7 @@ Between moves, a machine sees to what it holds out of place: as a spare, with a 
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import nullcontext, suppress
@@ -19,7 +20,7 @@ import numpy as np
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
-from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, NodeStatus, Walked
+from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, Effect, NodeStatus, Walked
 from hedgerow.cluster.replicas.names import (
     END,
     NAME,
@@ -29,19 +30,22 @@ from hedgerow.cluster.replicas.names import (
     batches,
     epoch_at,
     ks_of,
+    lengths_of,
     one_for_each,
     slots_of,
     start_of,
     unpack,
 )
 from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair import plans, roll_call
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import Census, unheard
 from hedgerow.cluster.replicas.repair.duties import positions
 from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import LIST, ListRequest
-from hedgerow.cluster.replicas.repair.placing import Placer
+from hedgerow.cluster.replicas.repair.placing import Left, Placer
 from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at
+from hedgerow.cluster.replicas.repair.roll_call import Missed, Published
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.coding.keys import held_of, name_of
 from hedgerow.util.tasks import map_limited
@@ -51,6 +55,7 @@ BUSY_REST_RATIO = 1
 """While users put or read, it places one batch at a time, and rests this many times as long after each."""
 REST_SECONDS = 1.0
 IDLE_REST_RATIO = 20
+ROLL_CALL_REST_RATIO = 4
 LONGEST_REST_SECONDS = 20
 POLL_SECONDS = 0.2
 POLLS_A_SECOND = 30
@@ -70,21 +75,36 @@ class Mover:
         catalog: CatalogThread,
         maker: Maker,
         is_garbage: Callable[[str], Awaitable[bool]],
+        published: Published | None,
     ) -> None:
         self.walked = Walked()
         self.passed = start_of(0)
         """How far all walks have come, at the most, towards the last layout."""
         self.stuck = 0
+        self.crowded: list[str] = []
         self._peers = peers
         self._live = peers.live
         self._catalog = catalog
         self._maker = maker
         self._is_garbage = is_garbage
+        self._published = published
+        self._roll = 0, Missed()
+        """The last call's version of the map, and its result."""
+        self._cleared, self._roll_at = 0, 0.0
+        """The `since` of the layout for which a call found all, and the time of the next."""
+        self._heard: dict[str, NodeStatus] = {}
+        self._failed: set[str] = set()
+        """The machines that get nothing more in this pass."""
+        self._has_placed = False
+        self._watermark, self._watermark_seen_at = (0, 0), 0.0
         self._placer = Placer(peers, maker)
         self._scans: dict[str, tuple[int, float]] = {}
         """Each keeper's count, and since when it has had that."""
         self._busy_turn = asyncio.Lock()
         self._version, self._version_seen_at = 0, 0.0
+
+    def missed(self, map: Map) -> Missed:
+        return self._roll[1] if self._roll[0] == map.version else Missed()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -94,12 +114,15 @@ class Mover:
     async def _work_forever(self) -> NoReturn:
         while True:
             map, began, rest_seconds = self._live.map, time.monotonic(), REST_SECONDS
+            self._failed, self._has_placed = set(), False
             try:
                 if len(map.layouts) > 1:
                     await self._walk(map)
+                    ratio = IDLE_REST_RATIO if self.crowded and not self._has_placed else 0.0
                 else:
-                    ratio = 0.5 if await self._tidy(map) else IDLE_REST_RATIO
-                    rest_seconds += min(ratio * (time.monotonic() - began), LONGEST_REST_SECONDS)
+                    await self._tidy(map)
+                    ratio = 0.5 if self._has_placed else IDLE_REST_RATIO
+                rest_seconds += min(ratio * (time.monotonic() - began), LONGEST_REST_SECONDS)
             except Unavailable as error:
                 logger.debug("cannot move objects now: %s", error)
             with suppress(TimeoutError):
@@ -110,30 +133,42 @@ class Mover:
         team = await self._team(map)
         if self.walked[:2] != (map.version, team):
             self.walked = Walked(map.version, team, start_of(map.watermark))
-        slots, start, stuck = share_of(map.layout, team, self._live.me.id), self.walked.end, list[str]()
+        slots, start, left = share_of(map.layout, team, self._live.me.id), self.walked.end, Left()
         while start != END and slots.any():
             census = await self._census(map, start, slots)
-            await self._walk_page(census, team, stuck)
+            await self._walk_page(census, team, left)
             start = census.end
-        self.stuck = len(stuck)
+        self.stuck, self.crowded = len(left.unread), sorted(left.crowded | self._failed)
 
-    async def _walk_page(self, census: Census, team: Collection[str], stuck: list[str]) -> None:
-        """It goes on past an object that is stuck, but then reports no more progress."""
+    async def _walk_page(self, census: Census, team: Collection[str], so_far: Left) -> None:
+        """It goes on past an object that is left, but then reports no more progress."""
         runs = {run[:1].astype(NAME).tobytes(): run for run in batches(one_for_each(census.untidy(), NAME))}
 
         def report() -> None:
-            if not stuck:
+            if not (so_far.unread or so_far.deferred):
                 self.walked = self.walked._replace(end=next(iter(runs), census.end))
 
         async def place(first: bytes) -> None:
-            for name in sorted(await self._place(census.map, team, runs[first])):
-                if not await self._is_garbage(name):
-                    stuck.append(name)
+            left = await self._place(census.map, team, runs[first])
+            so_far.unread.update([name for name in sorted(left.unread) if not await self._is_garbage(name)])
+            so_far.deferred = so_far.deferred or left.deferred  # One batch's will do, and all may be many.
+            so_far.crowded |= left.crowded
+            if left.stranded:
+                await self._doubt_leavers(census.map)
             del runs[first]
             report()
 
         report()
         await map_limited(place, list(runs), BATCHES_AT_ONCE)
+
+    async def _doubt_leavers(self, map: Map) -> None:
+        """A walk may then pass what only they could complete, since the roll call will not."""
+        if ids := [
+            it.id
+            for it in map.machines
+            if it.storage and it.state == "retiring" and not it.may_have_last_copies
+        ]:
+            await self._live.change(lambda newest: changes.passed_over(newest, ids))
 
     async def _census(self, map: Map, start: bytes, slots: Mask) -> Census:
         """It has every object that an older layout has acknowledged, or ever will.
@@ -145,7 +180,8 @@ class Mover:
             LIST, nodes, ListRequest(start, epoch_at(END), slots.tobytes())
         )
         heard = {id for id, page in pages.items() if page.whole and page.version >= map.version}
-        if any(len(unheard(map, layout, heard)) > layout.f for layout in map.layouts[:-1]):
+        are_few = any(len(unheard(map, layout, heard)) > layout.f for layout in map.layouts[:-1])
+        if are_few or any(it.stays and not it.is_away and it.id not in heard for it in map.witnesses()):
             raise Unavailable("too few machines are whole to tell what there is to move")
         return Census.of(map, {id: page for id, page in pages.items() if page.version >= map.version})
 
@@ -163,18 +199,45 @@ class Mover:
             await asyncio.sleep(max(POLL_SECONDS, len(map.machines) / POLLS_A_SECOND))
 
     async def _advance(self, map: Map) -> None:
-        end = walked_by_all(map, await self._statuses(map))
+        if (watermark := (map.layout.since, map.watermark)) != self._watermark:
+            self._watermark, self._watermark_seen_at = watermark, time.monotonic()
+        end = walked_by_all(map, statuses := await self._statuses(map))
         self.passed = max(self.passed, end)
         if end == END:
             with suppress(InvalidInput):  # The voters or the index have yet to move.
                 finished = changes.finished(map)
-                await self._pass_on_marks(map)
-                await self._live.commit(finished)
+                if await self._leaves_nothing(map, statuses):
+                    await self._pass_on_marks(map)
+                    await self._live.commit(finished)
                 return
-        if epoch_at(end) > max(map.watermark, 1) and (
-            end == END or self._age_seconds(map) > WATERMARK_SECONDS
-        ):
+        is_due = end == END or time.monotonic() - self._watermark_seen_at > WATERMARK_SECONDS
+        if is_due and epoch_at(end) > max(map.watermark, 1):
             await self._live.commit(changes.advanced(map, epoch_at(end)))
+
+    async def _leaves_nothing(self, map: Map, statuses: Mapping[str, NodeStatus]) -> bool:
+        """Whether this mover knows that the leavers take nothing along. In doubt, the first of them finds out."""
+        if not (self._published and roll_call.is_due(map)) or self._cleared == map.layout.since:
+            return True
+        if self._live.me.id != min(
+            (id for id, it in statuses.items() if it.version == map.version), default=""
+        ):
+            self._roll = 0, Missed()
+        elif time.monotonic() >= self._roll_at:
+            began, team = time.monotonic(), await self._team(map)
+            await self._pass_on_marks(map)  # It may be an operator who ends the move.
+            try:
+                missed = await roll_call.call_roll(map, team, self._published, self._maker, self._placer)
+            except Unavailable as error:
+                logger.warning("cannot tell yet whether the move would lose anything: %s", error)
+                missed = Missed(stuck=1)
+            now = time.monotonic()
+            self._roll, self._roll_at = (
+                (map.version, missed),
+                now + REST_SECONDS + ROLL_CALL_REST_RATIO * (now - began),
+            )
+            if not any(missed):
+                self._cleared, self._roll_at = map.layout.since, 0
+        return self._cleared == map.layout.since
 
     async def _pass_on_marks(self, map: Map) -> None:
         """An idle store is not stamped again, and its marks must not leave with the machines that had them."""
@@ -183,34 +246,61 @@ class Mover:
         for mark in sorted({mark for listed in marks.values() for mark in listed.found}):
             await self._maker.stragglers.each(PUT_MARK, unmarked, mark)
 
-    async def _tidy(self, map: Map) -> bool:
-        """It leaves an object until all that are to own it are up, and have room. False if it left them all."""
+    async def _tidy(self, map: Map) -> None:
+        """It leaves an object until all that are to own it are up."""
         if not (epochs := await self._catalog.call(Catalog.misplacing)):
-            return False
-        layout, team, has_tried = map.layout, await self._team(map, with_room=True), False
+            return
+        layout, team = map.layout, await self._team(map)
         away = [positions(layout, id) for id in layout.machines if id not in team]
         first_away = np.min([positions(layout), *away], axis=0)
         for epoch in epochs:
             entries = one_for_each(await self._catalog.call(Catalog.misplaced, epoch), NAME)
-            ks = np.where(are_long(entries), layout.k, np.minimum(ks_of(entries), layout.k))
+            ks = np.where(are_long(entries), layout.fitting_k, np.minimum(ks_of(entries), layout.fitting_k))
             due = entries[first_away[slots_of(entries)] >= np.maximum(ks + layout.f, LEAST_OWNERS)]
             await map_limited(lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE)
-            has_tried |= len(due) > 0
-        return has_tried
 
-    async def _place(self, map: Map, team: Collection[str], entries: Entries) -> set[str]:
+    async def _place(self, map: Map, team: Collection[str], entries: Entries) -> Left:
         async with self._busy_turn if self._placer.are_users_busy else nullcontext():
             if self._live.map.version != map.version:
                 raise Unavailable("the map has changed")
-            began, keys = time.monotonic(), unpack(entries)
+            began, keys, crowded = time.monotonic(), unpack(entries), dict[str, list[str]]()
             sightings = await self._maker.look(map, [name_of(key) for key in keys])
-            for key in keys if len(map.layouts) == 1 else ():
-                if self._is_for_another(map.layout, team, key, sightings[name_of(key)].holdings):
-                    del sightings[name_of(key)]
+            for key, size_bytes in zip(keys, (lengths_of(entries) * ks_of(entries)).tolist(), strict=True):
+                sighting = sightings[name := name_of(key)]
+                if len(map.layouts) == 1 and self._is_for_another(map.layout, team, key, sighting.holdings):
+                    del sightings[name]
+                elif full := self._without_room(map, name, size_bytes, sighting.among(map, team)):
+                    crowded[name] = full
+                    del sightings[name]
             left = await self._placer.place(map, team, sightings)
+            self._has_placed |= bool(sightings.keys() - left.unread - left.deferred - left.stranded)
+            self._failed |= left.failed
+            left.deferred.update(crowded)
+            left.crowded.update(*crowded.values())
             if self._placer.are_users_busy:
                 await asyncio.sleep(BUSY_REST_RATIO * (time.monotonic() - began))
             return left
+
+    def _without_room(self, map: Map, name: str, size_bytes: int, holdings: Holdings) -> list[str]:
+        """Those that would refuse their fragments. Then nothing is read, and no other disk is filled in vain."""
+
+        def room(id: str, effect: Effect) -> float:
+            return (
+                0 if id in self._failed else self._heard[id].rooms[effect] if id in self._heard else math.inf
+            )
+
+        if all(room(id, "adds") >= size_bytes for id in holdings) or not plans.decoding(holdings):
+            return []
+        if plans.can_wait(map, name, holdings) or not (plan := plans.plan(map, name, size_bytes, holdings)):
+            return []
+        lacking = {
+            id: held for id, held in plan.kept.items() if held not in holdings[id] or id in self._failed
+        }
+        return [
+            id
+            for id, held in lacking.items()
+            if room(id, plan.effect(id, holdings[id])) < size_bytes // held.k
+        ]
 
     def _is_for_another(self, layout: Layout, team: Collection[str], key: str, holdings: Holdings) -> bool:
         """All who hold an object with a low k see that. The first of its owners to have such a fragment recodes it."""
@@ -219,7 +309,7 @@ class Mover:
         holders = [id for at, id in owners if id in team and fragment_at(at, k) in holdings.get(id, ())]
         return me in holders[1:] and len(holdings[me]) <= len(holdings[holders[0]])
 
-    async def _team(self, map: Map, *, with_room: bool = False) -> tuple[str, ...]:
+    async def _team(self, map: Map) -> tuple[str, ...]:
         """The machines of the last layout that are at work under this map."""
         while True:
             statuses = await self._statuses(map)
@@ -227,13 +317,14 @@ class Mover:
                 sorted(id for id, it in statuses.items() if it.version >= map.version and not it.hung)
             )
             if len(team) == len(statuses) or self._age_seconds(map) > LAGGARD_SECONDS:
-                return tuple(id for id in team if not (with_room and statuses[id].full))
+                return team
             await asyncio.sleep(POLL_SECONDS)
 
     async def _statuses(self, map: Map) -> dict[str, NodeStatus]:
         """Without those whose keepers have stopped in the middle of a move."""
         nodes = [self._live.node(id) for id in map.layout.machines]
         statuses, now = await self._maker.stragglers.each(STATUS, nodes, None), time.monotonic()
+        self._heard = statuses
         for id, status in statuses.items():
             if not status.scans or self._scans.get(id, (0, now))[0] != status.scans:
                 self._scans[id] = status.scans, now

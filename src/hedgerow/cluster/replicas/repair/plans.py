@@ -5,8 +5,8 @@ from typing import NamedTuple, TypeAlias
 
 from hedgerow.cluster.map.coverage import Report, coverage
 from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.replicas.messages import Effect
 from hedgerow.cluster.replicas.placement import slot_of
-from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import WHOLE, Held
 from hedgerow.storage.coding.pieces import choose_k
 from hedgerow.storage.objects import epoch_of
@@ -20,6 +20,12 @@ class Plan(NamedTuple):
     is_final: bool
     """Whether it is all that the layout wants, so that any other fragment may then go."""
 
+    def effect(self, id: str, held: Collection[Held]) -> Effect:
+        """Of giving its fragment to a machine that has these."""
+        if not self.is_final:
+            return "adds"
+        return "frees" if any(it != self.kept[id] and it.k <= self.kept[id].k for it in held) else "moves"
+
 
 def fragment_at(position: int, k: int) -> Held:
     return Held(k, position) if k > 1 else WHOLE
@@ -31,13 +37,18 @@ def decoding(holdings: Holdings) -> list[int]:
     return sorted(k for k in set(ks) if ks.count(k) >= k)
 
 
-def plan(map: Map, name: str, size_bytes: int, holdings: Holdings) -> Plan:
-    """If an owner is away, spares stand in, and then k gives way, as in a put. A k that is stored comes first."""
+def plan(map: Map, name: str, size_bytes: int, holdings: Holdings) -> Plan | None:
+    """If an owner is away, spares stand in, and then k gives way, as in a put. A k that is stored comes first.
+
+    None if too few machines answer.
+    """
     layout, slot = map.layout, slot_of(name)
     k = choose_k(size_bytes, layout.k, layout.f, layout.width)
     if holdings.keys() >= set(owners := layout.owners(slot, k)):
         return Plan({id: fragment_at(position, k) for position, id in enumerate(owners)}, True)
     present = [(position, id) for position, id in enumerate(layout.row(slot)) if id in holdings]
+    if len(present) <= layout.f:
+        return None
     least = choose_k(size_bytes, layout.k, layout.f, len(present))
     for k in *(each for each in decoding(holdings) if each > least), least:
         kept = {id: fragment_at(position, k) for position, id in present[: k + layout.f]}
@@ -45,7 +56,7 @@ def plan(map: Map, name: str, size_bytes: int, holdings: Holdings) -> Plan:
             map, name, {id: {*held, kept[id]} if id in kept else held for id, held in holdings.items()}
         ):
             return Plan(kept, False)
-    raise Unavailable(f"too few machines answer to move {name}")
+    return None
 
 
 def can_wait(map: Map, name: str, holdings: Holdings) -> bool:
@@ -55,12 +66,18 @@ def can_wait(map: Map, name: str, holdings: Holdings) -> bool:
     """
     owners = map.layout.owners(slot_of(name), max(decoding(holdings), default=1))
     is_left = any(held and id not in map.layout.machines for id, held in holdings.items())
+    is_left |= any(it.f > map.layout.f for it in map.layouts)
     return not (is_left or holdings.keys() >= set(owners)) and has_moved(map, name, holdings)
 
 
 def has_moved(map: Map, name: str, holdings: Holdings) -> bool:
-    """Whether it is covered in the last layout."""
-    reports = {id: Report(held) for id, held in (_presumed(map, name, holdings) | dict(holdings)).items()}
+    """Whether it is covered in the last layout. Only a zone's own number counts, since it would rebuild no other."""
+    zones = map.zones()
+    numbers = {zones[id]: number for number, id in enumerate(map.layout.row(slot_of(name)))}
+    reports = {
+        id: Report([it for it in held if it.k == 1 or it.number == numbers.get(zones[id])])
+        for id, held in (_presumed(map, name, holdings) | dict(holdings)).items()
+    }
     return coverage(map, epoch_of(name), reports).state == "covered"
 
 

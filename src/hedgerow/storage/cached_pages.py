@@ -1,4 +1,4 @@
-"""Keeps this host's cached pages of a file from hiding another host's writes.
+"""Keeps this host's cached pages of a file from hiding another host's writes, or damage on the disk.
 
 A file's times may not show such a write, and some mounts keep its pages even if they do. Nor is it enough to ask Linux
 to drop them: it silently spares those that are mapped, in a socket or being fetched. `O_DIRECT` goes past them.
@@ -21,6 +21,11 @@ def forget(descriptor: int) -> None:
 def read_past(descriptor: int, count: int = -1) -> bytes:
     """What the server has, to the end unless there is a count."""
     return b"".join(_pieces(descriptor)) if count < 0 else _read_directly(descriptor, 0, count)
+
+
+def pread_past(descriptor: int, count: int, start: int) -> bytes:
+    lead = start % mmap.PAGESIZE
+    return _read_directly(descriptor, start - lead, lead + count)[lead:]
 
 
 def are_current(descriptor: int) -> bool:

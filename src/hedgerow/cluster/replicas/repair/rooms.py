@@ -1,0 +1,21 @@
+"""How much of a disk a mover's gifts may take. A move must neither stop the writes, nor wait for room that it frees."""
+
+import shutil
+
+from hedgerow.cluster.map.room import Room
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.messages import Effect
+from hedgerow.format.payloads import PART_BYTES
+from hedgerow.storage.reserve import reserve_bytes
+
+LEAST_ROOM_BYTES = 2 * PART_BYTES
+"""A part of a payload may come with a smaller object."""
+
+
+def rooms_of(disk: Disk, stored_bytes: int) -> dict[Effect, int]:
+    room, reserve = disk.objects.room(), reserve_bytes(shutil.disk_usage(disk.objects.path).total)
+    return {
+        "frees": room + reserve // 2,
+        "moves": room,
+        "adds": min(room - LEAST_ROOM_BYTES, Room(stored_bytes, room + reserve).spare_bytes),
+    }

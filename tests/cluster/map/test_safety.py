@@ -1,0 +1,52 @@
+"""Which changes are refused, and which failures `status` allows."""
+
+import pytest
+from map_rig import grown, machine, settled, zoned
+
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.room import Room
+from hedgerow.cluster.map.safety import Condition, objection
+from hedgerow.cluster.node.status import NodeReport, spare_failures
+
+STATES = {"silent": Condition(), "emptied": Condition(works=True), "read_only": Condition(holds=True)}
+
+
+def conditions(map, room=None, **ailing):
+    well = {it.id: Condition(True, True, room) for it in map.machines}
+    return well | {id: STATES[state] for state, ids in ailing.items() for id in ids.split()}
+
+
+@pytest.mark.parametrize(
+    "map, leaving, ailing, refusal",
+    [
+        (lambda: zoned(2, 1), "m1", {"silent": "m1"}, "only copies"),
+        (lambda: zoned(6, 3), "m3 m4", {"silent": "m3 m4"}, "only copies"),
+        (lambda: grown(5), "m0 m1", {"silent": "m2 m3"}, "for a quorum"),
+        (lambda: grown(5), "m0 m1", {"read_only": "m2 m3"}, "for a quorum"),
+        (lambda: grown(5), "m0 m1", {"silent": "m0 m1"}, None),
+        (lambda: grown(5), "m0", {"silent": "m0 m1", "emptied": "m2"}, "m0, m1 may have the only copies"),
+        (lambda: grown(5), "m0", {"silent": "m0", "emptied": "m2"}, None),
+        (lambda: zoned(6, 3), "m0 m1 m2", {"silent": "m0"}, None),
+    ],
+)
+def test_a_retirement_that_needs_failed_machines_is_refused(map, leaving, ailing, refusal):
+    after = changes.reshaped(before := map(), retire=leaving.split(), may_lower_f=True)
+    reason = objection(before, after, conditions(before, **ailing))
+    assert refusal in reason if refusal else reason is None
+
+
+def test_full_disks_may_be_given_more_machines_but_not_while_old_fragments_would_stay():
+    after = changes.reshaped(before := grown(5), [machine(5), machine(6)])
+    assert objection(before, after, conditions(before, Room(1000, 0))) is None
+    assert "Start or replace m4" in objection(before, after, conditions(before, Room(550, 450), silent="m4"))
+    assert objection(before, after, conditions(before, Room(450, 550), silent="m4")) is None
+
+
+def test_a_dead_machine_that_is_back_takes_no_puts_yet_and_so_allows_no_failure():
+    map = settled(changes.marked(changes.marked(grown(5), "m4", is_dead=True), "m1", is_dead=True))
+    reports = {
+        it.id: NodeReport(it.name, it.zone, it.id != "m4", whole=True, refs_serving=True)
+        for it in map.machines
+    }
+    assert spare_failures(map, reports) == 0
+    assert spare_failures(settled(changes.returned(map, "m1")), reports) == 1
