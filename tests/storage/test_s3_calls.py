@@ -139,6 +139,23 @@ def test_an_upload_fails_once_small_reads_get_no_answer_either(connect, bucket, 
         answering.set()
 
 
+def test_a_link_that_carries_only_small_requests_passes_for_no_bucket(connect, bucket, monkeypatch):
+    def put(handler, small=Handler.do_PUT):
+        answering.wait() if int(handler.headers["Content-Length"]) > 1400 else small(handler)
+
+    monkeypatch.setattr(silence, "TICK_SECONDS", 0.05)
+    monkeypatch.setattr(Handler, "do_PUT", put)
+    monkeypatch.setattr(s3.S3Objects, "_delete", lambda *_: asyncio.sleep(0))
+    answering = threading.Event()
+    try:
+        with pytest.raises(Unavailable, match="does not answer"):
+            asyncio.run(asyncio.wait_for(connect().put(NAME, bytes(50_000)), 60))
+        with pytest.raises((TimeoutError, Unavailable)):
+            asyncio.run(asyncio.wait_for(connect().try_write("trial"), 0.5))
+    finally:
+        answering.set()
+
+
 def test_a_call_goes_on_for_as_long_as_small_reads_are_answered_and_none_is_sent_when_idle(monkeypatch):
     monkeypatch.setattr(silence, "TICK_SECONDS", 0)
     asked, is_cut = [], False

@@ -63,6 +63,8 @@ _MARKS = "marks"
 _FIRST = "0"
 """The store's names are hex. A foreign key that goes on with "/" or "." sorts before, and would fail the listing."""
 _MOST_TRIED_BYTES = 8 << 20
+_LEAST_TRIED_BYTES = 10_000
+"""More than a packet holds, since a link may drop only full ones."""
 
 
 class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
@@ -119,6 +121,7 @@ class S3Objects(Lagging):
         )
         self._label = f"bucket {bucket} at {endpoint}"
         self._vigil = Vigil(self._label, partial(probe, self))
+        self._upload_vigil = Vigil(self._label, self._try_upload)
         self._took: defaultdict[float, deque[float]] = defaultdict(lambda: deque([0], _USUAL_OF))
         """The seconds of the last calls, by size. On a slow link, sending each again would only slow it more."""
 
@@ -213,11 +216,12 @@ class S3Objects(Lagging):
     async def try_write(self, name: str) -> None:
         """Add a key among the marks, and delete it. A quota refuses only what adds to the bucket.
 
-        It has one byte. After a refusal, it is as large as what was refused, until that fits.
+        It is small. After a refusal, it is as large as what was refused, until that fits.
         """
-        size_bytes = 1
+        refused_bytes = 0
         with suppress(OSError, ValueError):
-            size_bytes = min(int(self._refusal.read_text()), _MOST_TRIED_BYTES) if self._refusal else 1
+            refused_bytes = min(int(self._refusal.read_text()), _MOST_TRIED_BYTES) if self._refusal else 0
+        size_bytes = max(refused_bytes, _LEAST_TRIED_BYTES)
         key, is_refused = f"{_MARKS}/{name}", False
         try:
             async with self._calling():
@@ -226,7 +230,7 @@ class S3Objects(Lagging):
             is_refused = _is_quota(error)
             raise
         finally:
-            if self._refusal and size_bytes > 1 and not is_refused:  # A slow link must not fail for good.
+            if self._refusal and refused_bytes and not is_refused:  # A slow link must not fail for good.
                 with suppress(OSError):
                     self._refusal.unlink()
         await self._delete([key])
@@ -244,10 +248,18 @@ class S3Objects(Lagging):
                 await self._delete([key])
         return False
 
+    async def _try_upload(self) -> None:
+        """A link may carry reads, and yet no upload."""
+        async with self._upload_vigil.over_call(), self._calling():
+            await self._once.put_async(
+                key := f"{_MARKS}/upload", bytes(_LEAST_TRIED_BYTES), use_multipart=False
+            )
+        await self._delete([key])
+
     @asynccontextmanager
     async def _writing(self, size_bytes: int) -> AsyncIterator[None]:
         try:
-            async with self._calling():
+            async with self._upload_vigil.over_call(), self._calling():
                 yield
         except Unavailable as error:
             if self._refusal and _is_quota(error):
