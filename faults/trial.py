@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import subprocess
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+import hedgerow
 from faults import upheavals
 from faults.census import Census
 from faults.clusters import Cluster, IsolatedCluster, Stalled
@@ -119,6 +121,29 @@ def _settled(cluster: Cluster) -> tuple[Census, list[str]]:
             return census, violations
 
 
+def _explain_remnants(cluster: Cluster, census: Census) -> list[str]:
+    """`check` reports an object that cannot be read only if the refs reach it."""
+    if not (remnants := census.held.keys() - census.readable):
+        return []
+    try:
+        named = remnants & {it.object for it in cluster.target.connect().check().findings}
+    except hedgerow.Unavailable as error:
+        return [f"it is not known whether the refs name those that cannot be read: {error}"]
+    return [
+        *census.blame(1, named, "are LOST: the refs name them"),
+        *census.blame(6, remnants - named, "cannot be read, but `check` finds no ref that names them"),
+    ]
+
+
+def _keep_evidence(cluster: Cluster, folder: Path) -> None:
+    """Disks in memory end with the run."""
+    folder.mkdir()
+    (folder / "status.json").write_bytes(msgspec.json.encode(cluster.target.status()))
+    cluster.close()
+    for node in cluster.nodes if isinstance(cluster, IsolatedCluster) else ():
+        subprocess.run(["cp", "-a", "--sparse=always", cluster.data(node), folder / f"node{node}"])
+
+
 def run(
     cluster: Cluster, folder: Path, only: tuple[str, ...], with_upheavals: bool, with_audit: bool, **load: Any
 ) -> tuple[Verdict, Summary]:
@@ -141,12 +166,14 @@ def run(
     unchecked, at_risk = _unprotected(cluster)  # The inquest's `check` has them repaired.
     verdict = loads.judge(cluster.members())
     census, violations = _settled(cluster)
-    verdict.violations += violations
+    verdict.violations += violations + _explain_remnants(cluster, census)
     if not stalls and not any(it.kind in UNSEEN for each in nemesis.episodes for it in each.faults):
-        kept = (at_risk & census.readable) - nemesis.spoilt  # No `check` looks at spoilt garbage.
+        kept = at_risk & census.readable
         verdict.violations += unchecked.blame(1, kept, "were at risk while `status` said that none was")
     summary = _summarise(nemesis.episodes, verdict, stalls)
     summary.censuses = [str(census)]
     summary.holds = logged_holds(cluster.folder)
     (folder / "summary.json").write_bytes(msgspec.json.encode(summary))
+    if summary.failures:
+        _keep_evidence(cluster, folder / "evidence")
     return verdict, summary

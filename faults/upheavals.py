@@ -221,7 +221,6 @@ class Upheavals(Nemesis):
         census = Census(cluster.disks())
         safe = sorted(census.readable - census.at_risk(), key=lambda it: census.held[it][0][1].object_bytes)
         for name in sorted({*safe[-SPOILT_OBJECTS:], *rng.choices(safe, k=SPOILT_OBJECTS)}):
-            self.spoilt.add(name)
             held = [fragment for _, fragment in census.held[name]]
             for fragment in rng.sample(held, cluster.minority):
                 fragments.spoil(fragment, rng.choice(held), rng)

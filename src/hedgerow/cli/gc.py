@@ -20,4 +20,9 @@ def gc(store: Store, as_json: bool) -> None:
     freed = store.gc()
     unheld = f"{freed.packs:,} packs of commits and {freed.segments:,} segments had lost their last ref"
     kept = " More will go once a running backup has ended." if freed.kept_for_backup else ""
+    if freed.spared:
+        kept += (
+            f" {freed.spared:,} or more stay for up to a week, in case the refs lost writes before they last started."
+            " To free them now, run `hedgerow accept-refs`, and `gc` again."
+        )
     echo_result(as_json, freed, f"Freed {freed.objects:,} objects in {freed.seconds:.1f} s; {unheld}.{kept}")

@@ -44,7 +44,7 @@ from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
 from hedgerow.format.published import names_from
 from hedgerow.format.segment import Segment
-from hedgerow.storage.copies import NotingLosses, Verdict, verify_copies
+from hedgerow.storage.copies import Mending, NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost, epoch_of, hash_of
 from hedgerow.util.tasks import abandon, finish, map_limited, spawn
 
@@ -55,7 +55,7 @@ _SEGMENTS_AT_ONCE = 1024
 
 
 async def check(engine: Engine) -> Checked:
-    """It changes nothing, except that a wrong index is rebuilt, and a cluster repairs copies and notes losses."""
+    """It changes nothing, except that a wrong index is rebuilt, and a cluster sees to its damaged objects."""
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
     objects, checking = engine.objects, _Check(engine)
     noted = await objects.losses() if isinstance(objects, NotingLosses) else set()
@@ -116,6 +116,8 @@ class _Check:
         """Those of which there is not even a damaged one."""
         self._unproved: set[str] = set()
         """Those that a machine which is away may bring back."""
+        self._remains: set[str] = set()
+        """The objects with no good copy that no ref was seen to reach."""
         self._is_unreadable = False
 
     @property
@@ -130,15 +132,20 @@ class _Check:
         await self._follow("the log", self._find_archive)
         await self._follow("the archive", self._find_upkeep)
         counts = await Counts.load(engine)
+        are_counts_lost = True
         with suppress(Miscounted):  # They are made again.
             async for names in counts.objects():
                 self._counts.update(names)
+            are_counts_lost = False
         await self._resume()
         await self._go_back(set(await engine.objects.epochs()))
         await self._conclude()
         if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
-                await untidy.note(engine.refs, self._orphans)
+                await untidy.note(engine.refs, [*self._orphans, *map(epoch_of, self._remains)])
+        if self._remains and self._is_complete and not (report.kept or self._lost):
+            with suppress(Unauthorized, Unavailable):
+                await self._call_for_a_collection(are_counts_lost)
         await progress.save(engine.refs, None)
         return report
 
@@ -190,8 +197,9 @@ class _Check:
             before, held = self._totals(), step.held.get(epoch, set())
             held |= self._upkeep.of(epoch) if epoch in due else set()
             await self._verify(sorted(held), epoch, step.riding)
+            listed = await self._engine.objects.names(epoch) if epoch in due else []
+            await self._verify_unreached(sorted(set(listed) - held))
             if epoch < self._closed:
-                listed = await self._engine.objects.names(epoch) if epoch in due else []
                 earlier = names_from(epoch, self._orphans.pop(epoch, b""))
                 orphans = earlier.union(filterfalse(is_spared, listed)) - held - self._counts.of(epoch)
                 self._report.orphaned += len(orphans) - len(earlier)
@@ -419,6 +427,23 @@ class _Check:
                 self._note(Finding("damaged", name, copies.describe()))
             elif copies.missing or copies.unreachable or not copies.is_covered:
                 self._report.short_of_copies += 1
+
+    async def _verify_unreached(self, names: Sequence[str]) -> None:
+        """A pin by id, or newer refs, may yet need them. So they are mended like any other, if they can be."""
+        if isinstance(self._engine.objects, Mending):
+            for name, copies in (await verify_copies(self._engine.objects, names)).items():
+                if copies.is_readable and copies.damaged:
+                    self._report.damaged += 1
+                    self._note(Finding("damaged", name, copies.describe()))
+                elif copies.is_gone and copies.state == "lost":
+                    self._remains.add(name)
+
+    async def _call_for_a_collection(self, are_counts_lost: bool) -> None:
+        """Until one has freed the remains, `status` cannot tell them from a loss. Lost counts are made again."""
+        are_counts_lost |= any(name in self._counts.of(epoch_of(name)) for name in self._remains)
+        await self._engine.refs.commit(
+            {}, {keys.UNFREED: b"", **dict.fromkeys([keys.COUNTS] * are_counts_lost)}
+        )
 
     async def _prove_absent(self, name: str) -> None:
         """Enough of the others may vouch that those who do not answer have no copy either."""

@@ -164,7 +164,8 @@ class _Collection:
         seconds = asyncio.get_running_loop().time() - began
         (withheld,) = await self._refs.get(keys.WITHHELD)
         freed = self._freed + tidier.freed, self._packs, self._segments
-        report = Collected(*freed, seconds, time.time(), start.epoch, bool(withheld))
+        spared = await sparing.count_garbage(self._engine)
+        report = Collected(*freed, seconds, time.time(), start.epoch, bool(withheld), spared)
         ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
         await keys.swap(self._refs, self._guard, ending | {keys.UNFREED: unfreed})
         return report

@@ -1,15 +1,21 @@
-"""The objects that have been published and not collected, by the store's records alone. It reads no commit."""
+"""Which objects are published, and which are garbage, by the store's records alone. It reads no commit."""
 
 from collections.abc import AsyncIterator
 
-from hedgerow.collect import keys, ledger, logparts, mark
-from hedgerow.collect.sweep import Swept
+from hedgerow.collect import deletion, keys, ledger, logparts, mark, sparing
+from hedgerow.collect.sweep import Swept, was_left_out
 from hedgerow.collect.tally import gone
 from hedgerow.engine.core import Engine
 from hedgerow.format import records
 from hedgerow.format.published import read_ops
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import BULK_KEYS
+
+
+async def is_garbage(engine: Engine, name: str) -> bool:
+    """Whether it was never published, and now cannot be, or was collected. None is while other refs may come back."""
+    is_unwanted = await sparing.was_unpublished(engine.refs, name) or await gone(engine, [name])
+    return bool(is_unwanted or await was_left_out(engine, name)) and not await deletion.why_kept(engine)
 
 
 async def published(engine: Engine) -> AsyncIterator[str]:

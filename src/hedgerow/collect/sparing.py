@@ -28,6 +28,7 @@ from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import pack, segment
 from hedgerow.format.published import Ledger
 from hedgerow.format.records import decode, encode
+from hedgerow.storage.copies import Mending
 from hedgerow.storage.objects import (
     Absent,
     Objects,
@@ -72,12 +73,15 @@ class Spared(msgspec.Struct, frozen=True, array_like=True):
     lives: list[int] = []
     """Those of the members at the last look."""
     garbage: list[str] = []
-    """The objects in `until` whose epochs closed without publishing them."""
+    """Objects of swept epochs that are there only because of `until`."""
     ahead: int = 0
     """The first epoch to open after the last look that spared whole ones. All that it publishes is new work."""
     own_epoch: int = 0
     own_until: float = 0
     """The collector's own objects up to that epoch are kept until this time, if they are replaced."""
+
+    def end_of(self, name: str) -> float:
+        return max(self.until.get(name, 0), self.until.get(prefix_of(name), 0))
 
 
 async def spared(engine: Engine, start: str = "") -> Callable[[str], bool]:
@@ -124,13 +128,13 @@ async def _replaced(refs: Refs, start: str = "") -> list[tuple[str, int, float]]
 
 
 async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
-    """Those that neither a lost write nor other refs of this store may need."""
+    """The part of this garbage that no lost write, nor other refs of this store, could use. It notes the rest."""
     prefixes = set(map(prefix_of, names))
     start = prefixes.pop() if len(prefixes) == 1 else ""
     is_spared = await spared(engine, start)
     if not (doubtful := set(filter(is_spared, names))):
         return list(names)
-    record, _ = await keys.load(engine.refs, SPARED, Spared())
+    record, revision = await keys.load(engine.refs, SPARED, Spared())
     swept = await _last_swept(engine.refs)
     later = sorted(epoch for epoch in set(map(epoch_of, doubtful)) if 0 < record.ahead <= epoch <= swept)
     own = (
@@ -140,7 +144,21 @@ async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
     )
     async for published in ledger.read(engine, later):
         doubtful -= published.names() - record.until.keys() - own
+    # One of a later epoch may yet be written again.
+    final = {name for name in doubtful if 0 < epoch_of(name) <= swept}
+    if isinstance(engine.objects, Mending):
+        doubtful.difference_update(await engine.objects.remains(sorted(final)))
+    new = sorted(filter(record.end_of, final.intersection(doubtful).difference(record.garbage)))
+    if (noted := replace(record, garbage=[*record.garbage, *new][:_MOST_NAMED])) != record:
+        await engine.refs.commit({SPARED: revision}, {SPARED: encode(noted)})
     return [name for name in names if name not in doubtful]
+
+
+async def count_garbage(engine: Engine) -> int:
+    """How many objects, at the least, are there only because a lost write may need them."""
+    record, _ = await keys.load(engine.refs, SPARED, Spared())
+    now = (await engine.now()).timestamp() if record.garbage else 0
+    return sum(record.end_of(name) > now for name in record.garbage)
 
 
 async def has_ended(engine: Engine, entry: Entry, since: float) -> bool:
@@ -158,16 +176,6 @@ async def was_unpublished(refs: Refs, name: str) -> bool:
     That a look spared it does not say so: it also spares parts, and what is about to be published.
     """
     return name in (await keys.load(refs, SPARED, Spared()))[0].garbage
-
-
-async def note_garbage(refs: Refs, published: Ledger) -> None:
-    """Note which spared objects of this epoch it never published."""
-    record, revision = await keys.load(refs, SPARED, Spared())
-    prefix = epoch_prefix(published.epoch)
-    names = {name for name in record.until if name != prefix and name.startswith(prefix)}
-    if names and (garbage := names.difference(published.names(), record.garbage)):
-        noted = replace(record, garbage=[*record.garbage, *sorted(garbage)])
-        await keys.swap(refs, {SPARED: revision}, {SPARED: encode(noted)})
 
 
 async def giving_up(refs: Refs, objects: Objects) -> dict[str, bytes | None]:
@@ -226,7 +234,7 @@ class Look:
             if is_many:
                 ahead = (await epochs.current(engine.refs)).epoch + 1
             until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
-        garbage = [name for name in self._last.garbage if name in until]
+        garbage = [name for name in self._last.garbage if name in until or prefix_of(name) in until]
         record = replace(self._last, until=until, garbage=garbage, ahead=ahead)
         if kept or engine.commits.packs.may_ride:  # A merge whose pack rode leaves no sign.
             record = replace(record, own_epoch=current, own_until=now + SPARED_SECONDS)

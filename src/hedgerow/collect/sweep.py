@@ -50,7 +50,6 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     freed = 0
     for epoch in closed:
         published = Ledger(epoch, packs.hashes(epoch), others.hashes(epoch))
-        await sparing.note_garbage(refs, published)
         guards, changes = await ledger.prepare(engine, published)
         swept = Swept(epoch, min(start for later, start in starts.items() if later > epoch))
         revision = await keys.swap(
@@ -89,9 +88,12 @@ async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[
     names.difference_update(*map(packs.of, later), [name async for name in roots(engine.refs)])
     names.difference_update(await keys.suffixes(engine.refs, keys.PUBLISHED))
     names.difference_update(await directory.objects(engine, lambda epoch: epoch > swept.epoch))
+    parts: dict[int, str] = {}
     async for number, segment in logparts.entries(engine, swept.log):
+        if segment and segment.producer == records.PART_PRODUCER:
+            parts[number] = segment.object
         if segment and number in written:
-            names.discard(segment.object)
+            names.difference_update([segment.object], (parts[it] for it in segment.parts if it in parts))
     return Partial(names) if is_partial else list(names)
 
 

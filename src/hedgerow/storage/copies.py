@@ -59,6 +59,12 @@ class Replicated(Protocol):
 
 
 @runtime_checkable
+class Mending(Protocol):
+    async def remains(self, names: Sequence[str]) -> list[str]:
+        """Those that are gone, though something may be left of them. It reads only what is known to be unwell."""
+
+
+@runtime_checkable
 class NotingLosses(Protocol):
     async def losses(self) -> set[str]:
         """The objects that `status` counts as having no copy at all."""

@@ -22,6 +22,7 @@ from hedgerow.cluster.replicas.messages import (
     NAMES,
     PUT_MARK,
     REPORT,
+    SKIM,
     STATUS,
     Listed,
     N,
@@ -139,6 +140,15 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             count = min(4 * count, _MOST_VERIFIED) if clock() - began < _VERIFY_SECONDS else VERIFY_BATCH
             found |= {name: _copies(self._placement(), name, findings[name]) for name in batch}
         return found
+
+    async def remains(self, names: Sequence[str]) -> list[str]:
+        unwell = [
+            name
+            for at in range(0, len(names), _MOST_VERIFIED)
+            for name, it in (await self._inquiry.find(SKIM, names[at : at + _MOST_VERIFIED])).items()
+            if not it.is_readable or any(found.is_missed for found in it.found.values())
+        ]
+        return [name for name, copies in (await self.verify_copies(unwell)).items() if copies.is_gone]
 
     async def losses(self) -> set[str]:
         return set[str]().union(

@@ -41,10 +41,8 @@ from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
-from hedgerow.collect.published import published
+from hedgerow.collect import published
 from hedgerow.collect.routine import Collector
-from hedgerow.collect.sparing import was_unpublished
-from hedgerow.collect.sweep import was_left_out
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import RECALL_SECONDS
@@ -181,13 +179,13 @@ async def run_keeper(
     def roll() -> AsyncIterator[str]:
         if not engine:
             raise Unavailable("the store is not open yet")
-        return published(engine)
+        return published.published(engine)
 
     await when_available(watcher.check_disk)
     keeping = keep(
         peers,
         lambda name: needs_no_copy(refs, engine, name),
-        lambda name: is_garbage(refs, engine, name),
+        lambda name: is_garbage(engine, name),
         None if cluster.s3 else roll,
     )
     await asyncio.gather(keeping, collect(), remove_when_unused(live))
@@ -196,11 +194,11 @@ async def run_keeper(
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
     """Whether it was never published as an object. A pack that still rides has yet to be."""
     (riding,) = await refs.get(records.PACK + name)
-    return bool(riding and is_intact(name, riding.value)) or await is_garbage(refs, engine, name)
+    return bool(riding and is_intact(name, riding.value)) or await is_garbage(engine, name)
 
 
-async def is_garbage(refs: Refs, engine: Engine | None, name: str) -> bool:
-    return await was_unpublished(refs, name) or bool(engine and await was_left_out(engine, name))
+async def is_garbage(engine: Engine | None, name: str) -> bool:
+    return bool(engine and await published.is_garbage(engine, name))
 
 
 async def open_engine(
