@@ -330,7 +330,9 @@ class Local:
             aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, force_close=True)) as session,
         ):
             while True:
-                statuses = await supervisors.statuses(nodes)
+                # The nodes of a copy of this folder would answer at the same ports.
+                answers = zip(nodes, await supervisors.statuses(nodes), strict=True)
+                statuses = [it if it and self.is_running(node.name, it.pid) else None for node, it in answers]
                 late = [
                     node
                     for node, status in zip(nodes, statuses, strict=True)

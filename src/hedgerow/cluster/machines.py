@@ -40,6 +40,10 @@ async def operating(folder: Path, say: Callable[[str], None], waits: bool) -> As
     async with connected(local.cluster) as (peers, refs, supervisors):
         if not any(await supervisors.statuses(list(peers.live.nodes.values()))):
             raise Unavailable("no node of the cluster answers")
+        own = local.own_nodes() if local.runs_here() else []
+        running = [it for it in await supervisors.statuses(own) if it]
+        if running and not any(local.is_running(it.name, it.pid) for it in running):
+            raise InvalidInput(f"the nodes at the ports of {folder} were not started from it. Is it a copy?")
         await retry(peers.live.fresh, _PAUSES[:2], Unavailable)
         yield Machines(local, peers.live, refs, Survey(local.cluster, peers, supervisors), say, waits)
 

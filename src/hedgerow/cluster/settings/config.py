@@ -288,7 +288,11 @@ def _declares_zones(file: _File, zones: list[str]) -> bool:
     if is_number_chosen or any(entry.refs and not entry.storage for entry in file.nodes):
         return True
     is_stated = file.zones or any(entry.zone for entry in file.nodes if entry.storage)
-    return bool(is_stated) and zones != default_zones(len(zones))
+    # Releases up to 0.5.0 dealt five zones at the most.
+    return bool(is_stated) and zones not in (
+        default_zones(len(zones)),
+        default_zones(len(zones), _MOST_UNSTATED_ZONES),
+    )
 
 
 def require_name(name: str) -> None:

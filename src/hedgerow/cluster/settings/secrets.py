@@ -8,6 +8,7 @@ import secrets
 import ssl
 import tempfile
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography import x509
@@ -111,6 +112,10 @@ def write_private(path: Path, content: bytes) -> None:
     """Replace `path` atomically and durably with a file that only its owner reads."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
         try:
+            if not os.geteuid():  # It may be a node's, which runs as another user.
+                like = (path if path.exists() else path.parent).stat()
+                with suppress(OSError):  # Some mounts and namespaces allow no other owner.
+                    os.fchown(file.fileno(), like.st_uid, like.st_gid)
             file.write(content)
             file.flush()
             os.fsync(file.fileno())

@@ -1,0 +1,45 @@
+"""A cluster's folder that is a copy, another user's, or from an earlier release."""
+
+import os
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from hedgerow.cli.cluster import cluster
+from hedgerow.cluster import local
+from hedgerow.cluster.settings import config
+from hedgerow.cluster.settings.secrets import write_private
+from hedgerow.errors import Unavailable
+
+
+def test_no_command_on_a_copy_reaches_the_running_original(tmp_path):
+    local.up(original := tmp_path / "original", 1, 1)
+    try:
+        shutil.copytree(original, copy := tmp_path / "copy", ignore=shutil.ignore_patterns("node1*"))
+        assert "Is it a copy?" in str(
+            CliRunner().invoke(cluster, ["add", str(copy), "--nodes", "1"]).exception
+        )
+        with pytest.raises(Unavailable, match="node1 has stopped"):
+            local.up(copy)
+    finally:
+        for folder in tmp_path.iterdir():
+            local.down(folder)
+
+
+@pytest.mark.skipif(os.geteuid(), reason="only root can give a file away")
+def test_root_leaves_a_private_file_to_its_owner(tmp_path):
+    os.chown(tmp_path, 1234, 1234)
+    write_private(path := tmp_path / "node.pem", b"new")
+    assert path.stat().st_uid == 1234
+    os.chown(path, 4321, 4321)
+    write_private(path, b"newer")
+    assert (path.stat().st_uid, path.stat().st_mode & 0o777) == (4321, 0o600)
+
+
+@pytest.mark.parametrize(
+    ("top", "dealt", "are_declared"), [("", 5, False), ("zones = 5", 5, True), ("", 3, True)]
+)
+def test_the_five_zones_that_early_releases_dealt_were_not_chosen(tmp_path, top, dealt, are_declared):
+    nodes = "".join(f'\n[[nodes]]\nhost = "m{at}"\nzone = "zone{at % dealt + 1}"' for at in range(7))
+    assert config.parse(top + nodes, tmp_path).zones_are_declared == are_declared
