@@ -19,7 +19,7 @@ def test_only_the_damaged_copy_is_wanted(tmp_path):
         await disk.objects.put(names[1], b"the other one")
         log = Path(disk.objects.log_file(1))
         log.write_bytes(log.read_bytes().replace(b"the other one", b"the 0ther one"))
-        holder = Holder(disk, SimpleNamespace(map=SimpleNamespace(version=1)))
+        holder = Holder(disk, SimpleNamespace(map=SimpleNamespace(version=1, layouts=[None])))
         return [(it.sound, it.damaged) for it in (await holder.report(names, verifies=True)).found]
 
     assert asyncio.run(damage_and_inspect()) == [([WHOLE], []), ([], [WHOLE])]
