@@ -126,13 +126,21 @@ class Map(msgspec.Struct, frozen=True):
     origin: str = ""
     """It is drawn when the first map is stored. The versions of two origins say nothing of each other."""
     voters_term: int = 0
-    """A term in which the journal had committed the last change of voters. No journal that ends earlier may lead."""
+    """That of the journal's last change of voters. No journal that lacks it may lead."""
     next_index: tuple[Share, ...] = ()
     """The copies that are being made, perhaps for a new division of the slots."""
 
+    @property
+    def age(self) -> tuple[int, int]:
+        """Of two maps, the later has the greater. Past voters that have started a stale store count versions too."""
+        return self.voters_term, self.version
+
     def follows(self, known: "Map") -> bool:
         """Whether one who reads this map from the refs must give up the `known` one."""
-        return self.version > known.version or self.origin not in ("", known.origin)
+        if self.origin not in ("", known.origin):
+            return True
+        # No machine ever leaves the list, so a map that lacks one is of another history.
+        return self.age > known.age and (not known.origin or all(map(self.machine, known.voters)))
 
     def machine(self, id: str) -> Machine | None:
         return next((it for it in self.machines if it.id == id), None)
