@@ -33,15 +33,6 @@ def crash_loop(world, deadly, until):
     raise AssertionError("the run never ends")
 
 
-@pytest.mark.parametrize("pause", [1, 3600])
-def test_it_computes_what_the_dead_one_had_left(pause):
-    world = World(10, range(10))
-    dead = Worker(world, "dead")
-    dead.sync(deposit=(dead.take_batch().id, b"of the old function"))
-    world.now += pause
-    assert wait_for_a_batch(Worker(world, "rerun")).deposit == b""
-
-
 def test_it_tries_a_sample_that_killed_earlier_workers():
     world = World(2000, range(2000))
     crash_loop(world, {0}, until=lambda: world.run.info(world.now).failed)

@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
 from functools import partial
 
@@ -14,10 +15,8 @@ import pytest
 from enrich_rig import assert_doubled, double, ids, load, missing, once
 
 from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound, Unavailable
-from hedgerow.client.enrich.link import Link
 from hedgerow.client.session import Session
-from hedgerow.enrich import protocol
-from hedgerow.service import messages, wire
+from hedgerow.service import messages
 
 
 def test_fn_may_reuse_its_buffer(store, n):
@@ -146,26 +145,17 @@ def test_a_batch_does_not_land_on_another_branch_of_the_same_name(store, n):
 def test_a_dead_workers_result_is_not_saved_after_a_detach(store, n, monkeypatch):
     load(store, n.main, 6)
     (main := store.branch(n.main)).attach("p", {"id": ids(1), "y": [-1]})
-    deposits, take, operate = [], Link.take, Session.operate
+    operate = Session.operate
 
     def dying(session, request, data=None):
         if isinstance(request, messages.Attach):
             raise Unavailable("it died")
         return operate(session, request, data)
 
-    def inheriting(link, elsewhere):
-        if isinstance(task := take(link, elsewhere), protocol.Batch) and deposits:
-            task.deposit = deposits.pop()
-        return task
-
     with monkeypatch.context() as patched, suppress(Unavailable):
         patched.setattr(Session, "operate", dying)
-        deposit = Link.deposit
-        patched.setattr(Link, "deposit", lambda *given: deposits.append(given[2]) or deposit(*given))
         store.enrich(n.main, "p", ["y"], lambda rows: {"id": rows["id"], "y": [-1] * len(rows)})
-    assert len(wire.decode(deposits[0], object)[1]) == 5
     main.detach("p")
-    monkeypatch.setattr(Link, "take", inheriting)
 
     store.enrich(n.main, "p", ["y"], double)
 
@@ -361,3 +351,21 @@ def test_an_early_stop_is_forgotten_once_a_run_has_tried_every_sample(store, n, 
     else:
         assert total() == 120
     assert total() == 48
+
+
+def test_fn_gets_a_batch_only_once_the_last_is_committed(store, n, monkeypatch):
+    """So a death costs one batch, however long a commit takes."""
+    load(store, n.main, 30)
+    operate, saved = Session.operate, []
+
+    def slowly(session, request, data=None):
+        time.sleep(0.2)
+        return operate(session, request, data)
+
+    def fn(rows):
+        saved.append(store.snapshot(n.main).count("p/y"))
+        return double(rows)
+
+    monkeypatch.setattr(Session, "operate", slowly)
+    store.enrich(n.main, "p", ["y"], fn, batch_size=10)
+    assert saved == [0, 10, 20]

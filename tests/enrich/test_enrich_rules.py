@@ -10,7 +10,6 @@ import pytest
 from hedgerow.enrich.protocol import (
     LEASE_SECONDS,
     SURVEY_ROWS,
-    Batch,
     Done,
     Job,
     Samples,
@@ -34,8 +33,8 @@ class World:
     def scope(self):
         return Scope("line", "commit", datetime.fromtimestamp(0, UTC), self.rows, len(self.missing))
 
-    def fail_over(self, deposits=()):
-        self.run = Run(JOB, self.now, int(self.now * 1e9), True, deposits)
+    def fail_over(self):
+        self.run = Run(JOB, self.now, int(self.now * 1e9), True)
 
 
 class Worker:
@@ -44,7 +43,7 @@ class Worker:
         self.world, self.name, self.start = world, name, world.scope()
         self.number, self.holding, self.done, self.verdict = 0, {}, [], None
 
-    def sync(self, want=None, repeats=1, deposit=None):
+    def sync(self, want=None, repeats=1):
         self.number += 1
         holding, current = list(self.holding.values()), self.world.scope()
         message = Sync(
@@ -54,7 +53,6 @@ class Worker:
             self.number,
             holding,
             self.done,
-            deposit,
             current,
             want,
             10,
@@ -120,37 +118,6 @@ def test_leases_survive_an_overload_that_delays_heartbeats_more_and_more(failove
             world.now += 1
             assert idle.take_batch() is None
         late.sync()
-
-
-def test_the_result_of_a_dead_worker_goes_to_the_next():
-    world = World(10, range(10))
-    dead, heir = Worker(world, "dead"), Worker(world, "heir")
-    dead.sync(deposit=(dead.take_batch().id, b"result"))
-    while not (task := heir.sync("next")):
-        world.now += 1
-    assert task.deposit == b"result"
-
-
-def test_but_not_to_one_with_another_token():
-    world = World(10, range(10))
-    dead, heir = Worker(world, "dead", "alice"), Worker(world, "heir", "bob")
-    dead.sync(deposit=(dead.take_batch().id, b"result"))
-    while not (task := heir.sync("next")):
-        world.now += 1
-    assert (task.deposit, task.samples.count) == (b"", 10)
-
-
-@pytest.mark.parametrize("outlives_the_coordinator", [False, True])
-def test_a_deposit_survives_the_loss_of_both_its_worker_and_its_coordinator(outlives_the_coordinator):
-    world = World(10, range(10))
-    dead, heir = Worker(world, "dead"), Worker(world, "heir")
-    batch = dead.take_batch()
-    world.fail_over([Batch(batch.id, batch.samples, deposit=b"result", foreign=True)])
-    if outlives_the_coordinator:
-        dead.sync()
-    while not (task := heir.take_batch()):
-        world.now += 1
-    assert task.deposit == b"result"
 
 
 @pytest.mark.parametrize("seed", range(20))

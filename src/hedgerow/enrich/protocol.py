@@ -18,7 +18,6 @@ from hedgerow.format.claims import I64
 HEARTBEAT_SECONDS = 2.0
 LEASE_SECONDS = 8.0
 MAX_BATCH_ROWS = 1 << 16
-MAX_DEPOSIT_BYTES = 4 << 20
 MAX_ERROR_NAME = 100
 SURVEY_ROWS = 1 << 18
 
@@ -104,14 +103,8 @@ class Batch(msgspec.Struct, array_like=True, tag="batch"):
     samples: Samples
     errors: int = 0
     deaths: int = 0
-    deposit: bytes = b""
-    """A result that its worker was saving. If the worker dies, the next one saves it without computing."""
     foreign: bool = False
     """Whether this coordinator only heard of the lease, from a worker that already had it."""
-    left_at: float | None = None
-    """When the deposit's worker was last heard. One that joined later may have another `fn`, and ignores it."""
-    token: str = ""
-    """The name of the token of the deposit's worker. No worker with another saves it."""
 
 
 Task = Survey | Batch
@@ -144,7 +137,6 @@ class Reply(msgspec.Struct, array_like=True):
     task: Task | None = None
     verdict: Verdict | None = None
     needs_scope: bool = False
-    kept_deposit: bool = False
     workers: int = 0
     has_ended_pass: bool = False
     """Whether this message did. So one worker learns it."""
@@ -162,7 +154,6 @@ class Sync(Request[Reply], frozen=True):
     """It rises with each new message. A repeat only shows that the worker is alive."""
     holding: list[Task]
     done: list[Done] = []  # noqa: RUF012
-    deposit: tuple[int, bytes] | None = None
     current: Scope | None = None
     want: Literal["next", "elsewhere"] | None = None
     batch_size: Annotated[int, msgspec.Meta(ge=1)] = 1

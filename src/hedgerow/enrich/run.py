@@ -9,7 +9,6 @@ If the branch undid anything during a pass, its surveys are made again at the en
 
 from bisect import bisect_left, bisect_right, insort
 from collections import OrderedDict, deque
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -42,7 +41,6 @@ MAX_DEATHS = 4
 SPLIT_PARTS = 64
 MAX_REASONS = 1000
 SURVEYS_AT_ONCE = 16
-DEPOSITED_BYTES = 128 << 20
 FORGET_SECONDS = 86400
 _DIED = "the worker died each time that it computed this sample"
 
@@ -59,12 +57,8 @@ class _Worker:
 
 
 class Run:
-    def __init__(
-        self, job: Job, now: float, first_id: int, inherited: bool, deposits: Iterable[Batch] = ()
-    ) -> None:
-        """`first_id` must be far from that of any other coordinator. An `inherited` run may have leases out,
-        and `deposits` are the results that the last coordinator held.
-        """
+    def __init__(self, job: Job, now: float, first_id: int, inherited: bool) -> None:
+        """`first_id` must be far from that of any other coordinator. An `inherited` run may have leases out."""
         self.job = job
         self.heard = now
         self._timing = LeaseClock(inherited)
@@ -72,7 +66,7 @@ class Run:
         self._workers: OrderedDict[str, _Worker] = OrderedDict()
         """The one that has been silent longest comes first."""
         self._pass: Scope | None = None
-        self._unsurveyed = self._unfound = self._surveying = self._leased = self._deposited_bytes = 0
+        self._unsurveyed = self._unfound = self._surveying = self._leased = 0
         self._skipped = 0
         self._is_recounting = False
         self._surveys: list[Survey] = []
@@ -80,7 +74,6 @@ class Run:
         self._ready_rows = 0
         self._foreign: list[tuple[int, int, int]] = []
         """The first address, last address and id of each foreign lease, in order."""
-        self._unclaimed = {batch.id: batch for batch in deposits}
         self._blocked: dict[int, list[Batch]] = {}
         self._failed: dict[int, str] = {}
         self._failed_at: dict[int, float] = {}
@@ -116,9 +109,6 @@ class Run:
         elif message.want:
             known = {task.id for task in message.holding}
             reply.task = next((task for task in worker.leases.values() if task.id not in known), None)
-        if message.deposit:
-            batch = worker.leases.get(message.deposit[0])
-            reply.kept_deposit = isinstance(batch, Batch) and bool(batch.deposit)
         reply.verdict = worker.verdict
         return reply
 
@@ -157,7 +147,6 @@ class Run:
 
     def _update(self, worker: _Worker, message: Sync) -> None:
         for done in message.done:
-            self._unclaimed.pop(done.task, None)
             if done.task in worker.leases:
                 self._finish(self._release(worker, done.task), done)
         holding = {task.id: task for task in message.holding}
@@ -165,12 +154,7 @@ class Run:
             self._return(self._release(worker, unheard_of))
         for task in holding.values():
             if isinstance(task, Batch) and task.id not in worker.leases:
-                self._lease(worker, self._unclaimed.pop(task.id, Batch(task.id, task.samples, foreign=True)))
-        if message.deposit and isinstance(batch := worker.leases.get(message.deposit[0]), Batch):
-            more = len(message.deposit[1]) - len(batch.deposit)
-            if self._deposited_bytes + more <= DEPOSITED_BYTES:
-                batch.deposit, batch.left_at, batch.token = message.deposit[1], None, message.token
-                self._deposited_bytes += more
+                self._lease(worker, Batch(task.id, task.samples, foreign=True))
 
     def _finish(self, task: Task, done: Done) -> None:
         if isinstance(task, Survey):
@@ -199,14 +183,10 @@ class Run:
         if died and _holds_a_suspect(worker):
             self._crashed_at = self._timing.clock
         for task in [self._release(worker, task_id) for task_id in list(worker.leases)]:
-            if isinstance(task, Survey):
+            if isinstance(task, Survey) or not died:
                 self._return(task)
-            elif not died:
-                task.deposit = b""
-                self._return(task)
-            elif task.deposit or task.foreign or task.deaths + 1 < SUSPECT_DEATHS:
-                task.deaths += not task.deposit
-                task.left_at = worker.heard if task.left_at is None else task.left_at
+            elif task.foreign or task.deaths + 1 < SUSPECT_DEATHS:
+                task.deaths += 1
                 self._return(task)
             elif task.samples.count == 1 and task.deaths + 1 >= MAX_DEATHS:
                 self._give_up(task.samples.first, _DIED)
@@ -218,14 +198,12 @@ class Run:
         """Offer a task again, under a new id, since its last worker may come back with the old one."""
         if isinstance(task, Survey):
             self._surveys.append(replace(task, id=self._new_id()))
-        elif task.deposit or not task.foreign:
+        elif not task.foreign:
             task.id = self._new_id()
             self._push(task, first=True)
 
     def _advance(self, worker: _Worker, current: Scope | None) -> bool:
         """End a pass that is complete, and start one if the worker needs it. True if that takes a scope."""
-        while self._unclaimed:
-            self._return(self._unclaimed.popitem()[1])
         if self._pass and not (
             self._can_survey() or self._leased or self._ready or self._blocked or self._try_again(worker)
         ):
@@ -286,10 +264,6 @@ class Run:
         while self._ready and (not worker.leases or self._ready[0].deaths < SUSPECT_DEATHS):
             batch = self._ready.popleft()
             self._ready_rows -= batch.samples.count
-            if batch.token != worker.token or (batch.left_at is not None and batch.left_at < worker.joined):
-                batch.deposit = b""
-            if batch.deposit:
-                return batch
             if batch.samples.count > size:
                 addresses = batch.samples.addresses()
                 self._push(self._batch(addresses[size:], batch.errors, batch.deaths), first=True)
@@ -320,7 +294,6 @@ class Run:
             self._surveying += sign
             self._leased += sign
         else:
-            self._deposited_bytes += sign * len(task.deposit)
             self._leased += sign * (not task.foreign)
 
     def _push(self, batch: Batch, first: bool = False) -> None:

@@ -3,7 +3,6 @@
 import os
 import random
 import threading
-from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
 from time import monotonic
@@ -43,7 +42,6 @@ class Link:
         self._changed = threading.Condition()
         self._holding: dict[int, Task] = {}
         self._done: list[Done] = []
-        self._deposit: tuple[int, bytes, Future[None]] | None = None
         self._want: Literal["next", "elsewhere"] | None = None
         self._granted: Task | None = None
         self._error: BaseException | None = None
@@ -63,7 +61,7 @@ class Link:
         self._thread.join(_LEAVE_SECONDS)
         heartbeat_proxy.withdraw(self._last.worker)
         with self._changed:
-            farewell = structs.replace(self._message(), want=None, deposit=None, leaving=True)
+            farewell = structs.replace(self._message(), want=None, leaving=True)
         with suppress(HedgerowError):
             replace(self._session, token=None, timeout=min(self._session.timeout, _LEAVE_SECONDS)).call(
                 farewell
@@ -87,14 +85,6 @@ class Link:
             self._urgent |= bool(self._want)
             self._changed.notify_all()
 
-    def deposit(self, task_id: int, result: bytes) -> Future[None]:
-        """The future ends if the coordinator takes the result, which then outlives this process."""
-        kept: Future[None] = Future()
-        with self._changed:
-            self._deposit, self._urgent = (task_id, result, kept), True
-            self._changed.notify_all()
-        return kept
-
     def stop(self, error: BaseException | None = None) -> None:
         """Take no more tasks. The leases that are held stay alive."""
         with self._changed:
@@ -109,11 +99,8 @@ class Link:
                     self._changed.wait_for(lambda: self._urgent or self._closed, due - monotonic())
                     if self._closed:
                         return
-                    sent, deposit, self._deposit = monotonic(), self._deposit, None
-                    message = structs.replace(self._message(), deposit=deposit and deposit[:2])
+                    sent, message = monotonic(), self._message()
                 reply = self._session.call(message)
-                if deposit and reply.kept_deposit:
-                    deposit[2].set_result(None)
                 self._accept(message, reply)
                 if message.want and not reply.task and not reply.verdict:
                     due = sent + poll_seconds * random.uniform(0.8, 1)

@@ -1,12 +1,13 @@
-"""One worker. `fn` runs in the caller's thread, while other threads read the next batch and save the last."""
+"""One worker. `fn` runs in the caller's thread, while another thread reads the next batch.
+
+Each result is committed before `fn` gets the next batch, so a death costs one batch.
+"""
 
 import threading
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from itertools import pairwise
-from time import monotonic
 from typing import NamedTuple
 
 import numpy as np
@@ -27,17 +28,15 @@ from hedgerow.client.reading import stale
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
-from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
+from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import Conflict, EnrichmentFailed, InvalidInput, NotFound, Unavailable
 from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64, Mask
-from hedgerow.service import messages, wire
+from hedgerow.service import messages
 from hedgerow.util.threads import Pool
 
 _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
-_WORTH_OVERLAPPING = 4
-"""If saving takes this many times as long as `fn`, computing ahead gains little, and only risks more work."""
 _MOST_REPEATS = 3
 """A sample whose inputs change under one worker more often than this is left for a later run."""
 _LISTED = 10
@@ -105,20 +104,17 @@ class _Worker:
             self._managed,
             self._session.call(protocol.GetStops(job)),
         )
-        self._computed = 0
-        self._committed: list[int] = [0, 0]
-        """By the thread that saves this worker's results, and by the one that saves those of dead workers."""
-        self._save_seconds = 0.0
+        self._computed = self._committed = 0
         self._repeats = Counter[str]()
 
     def run(self) -> EnrichmentReport:
-        with stopping_on_sigterm(self._stop), self._link, Pool(2, "hedgerow-enrich") as pool:
+        with stopping_on_sigterm(self._stop), self._link, Pool(1, "hedgerow-enrich") as pool:
             try:
                 self._work(pool)
             finally:
                 self._link.stop()
         verdict = self._link.verdict
-        report = EnrichmentReport(self._computed, sum(self._committed), verdict.skipped if verdict else 0)
+        report = EnrichmentReport(self._computed, self._committed, verdict.skipped if verdict else 0)
         if verdict and not self._computer.broken:
             with suppress(Unavailable):
                 self._session.call(protocol.NoteStop(self._job, None))
@@ -141,28 +137,15 @@ class _Worker:
 
     def _work(self, pool: Pool) -> None:
         upcoming = pool.submit(self._load)
-        saving: Future[None] | None = None
         while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
             upcoming = pool.submit(self._load)
-            began = monotonic()
             computed = self._computer.compute(loaded.rows.select(self._columns))
-            fn_seconds = monotonic() - began
-            if saving:
-                saving.result()
-            overlap = self._save_seconds < _WORTH_OVERLAPPING * fn_seconds
             result = key_types.joined(
                 self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
             )
             self._computed += len(result)
             self._order.progress(len(result), 0)
-            saving = pool.submit(self._save, loaded, computed, result)
-            # The next batch starts only once this result would survive us, so a death costs one batch.
-            safe = [saving]
-            if overlap and 0 < result.nbytes <= protocol.MAX_DEPOSIT_BYTES:
-                safe.append(self._link.deposit(loaded.task, bytes(wire.encode(loaded.reading, result))))
-            wait(safe, return_when=FIRST_COMPLETED)
-        if saving:
-            saving.result()
+            self._save(loaded, computed, result)
 
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
@@ -171,7 +154,7 @@ class _Worker:
                 self._link.finish(self._survey_stale(task))
             elif isinstance(task, Survey):
                 self._link.finish(self._recount(task) if task.recounts else self._survey(task))
-            elif len((loaded := self._read(task)).rows):
+            elif len((loaded := self._read_gaps(task.id, task.samples)).rows):
                 return loaded
             else:
                 self._link.finish(Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped))
@@ -249,15 +232,6 @@ class _Worker:
             return self._filter.mask(self._select(found, self._tested))
         return np.ones(len(found), bool)
 
-    def _read(self, batch: Batch) -> _Loaded:
-        if batch.deposit:
-            reading, result = wire.decode(batch.deposit, _Reading)
-            assert result is not None
-            now = self._session.call(protocol.GetScope(self._job.trunk, self._job.producer, self._job.keys))
-            if now.removals == reading.removals:  # A revert may have been meant to undo its `fn`'s work.
-                self._committed[1] += self._fill(result, reading)[0]
-        return self._read_gaps(batch.id, batch.samples)
-
     def _read_gaps(self, task: int, samples: Samples) -> _Loaded:
         request = protocol.ReadGaps(self._job, samples, self._inputs, self._order.batch_bytes)
         gaps, found = self._session.exchange(request)
@@ -288,18 +262,12 @@ class _Worker:
 
     def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:
         todo, skipped = [loaded.addresses[sorted(computed.untried)], *loaded.left], loaded.skipped
-        try:
-            if len(result):
-                began = monotonic()
-                filled, is_whole = self._fill(result, loaded.reading)
-                self._committed[0] += filled
-                self._save_seconds = monotonic() - began
-                if not is_whole:
-                    again, dropped = self._overtaken(loaded, result["id"])
-                    todo, skipped = todo + again, skipped + dropped
-        except BaseException as error:
-            self._link.stop(error)
-            raise
+        if len(result):
+            filled, is_whole = self._fill(result, loaded.reading)
+            self._committed += filled
+            if not is_whole:
+                again, dropped = self._overtaken(loaded, result["id"])
+                todo, skipped = todo + again, skipped + dropped
         failed = {int(loaded.addresses[position]): reason for position, reason in computed.failed.items()}
         lots = list(map(Samples.of, filter(len, todo)))
         self._link.finish(Done(loaded.task, lots, failed=failed, skipped=skipped))

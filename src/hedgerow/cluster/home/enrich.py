@@ -1,27 +1,24 @@
 """The coordinators of a cluster. A run's state is in the memory of one home, which a key in the refs names.
 
 That key is written only when a run starts, moves or ends. A home that is asked about another's run passes the
-message on, and takes the run over once its owner has been silent for a while. The owner copies the workers'
-deposits to the home that would take over, so that losing a worker and a node together still costs one batch.
+message on, and takes the run over once its owner has been silent for a while.
 """
 
 import asyncio
 import secrets
-from collections import OrderedDict
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from time import monotonic
-from typing import TypeAlias
 from weakref import WeakValueDictionary
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Node
-from hedgerow.enrich.protocol import LEASE_SECONDS, Batch, Job, Reply, RunInfo, Sync
-from hedgerow.enrich.run import DEPOSITED_BYTES, Run
+from hedgerow.enrich.protocol import LEASE_SECONDS, Job, Reply, RunInfo, Sync
+from hedgerow.enrich.run import Run
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import Batcher, Waiting
@@ -30,15 +27,9 @@ OWNER = "enrich/"
 _RECHECK_SECONDS = 1.0
 _TAKEOVER_SECONDS = 2.0
 _SWEEP_SECONDS = 600
-_STANDBY_SECONDS = 120
-_MAX_FINISHED = 10_000
-
-_Copies: TypeAlias = tuple[str, list[Batch], list[int]]
-"""A run's key, its new deposits, and the tasks to forget."""
 
 _SYNC = Method[list[Sync], list[Reply]]("home", "enrich")
 _SYNC_PASSED_ON = Method[list[Sync], list[Reply]]("home", "enrich-passed-on")
-_STANDBY = Method[_Copies, None]("home", "enrich-standby")
 _RUNS = Method[None, list[RunInfo]]("home", "runs")
 
 
@@ -73,45 +64,7 @@ class _Seat:
     checked: float = float("-inf")
     failing: tuple[float, float] | None = None
     """When the owner first and last failed to answer."""
-    finished: list[int] = field(default_factory=list)
-    """Tasks that the standby has yet to be told to forget."""
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-
-
-class _Standby:
-    """Recent deposits of the runs that other homes own."""
-
-    def __init__(self) -> None:
-        self._deposits: OrderedDict[tuple[str, int], tuple[float, Batch]] = OrderedDict()
-        self._bytes = 0
-
-    async def keep(self, copies: _Copies) -> None:
-        key, deposits, finished = copies
-        for task in finished:
-            self._drop((key, task))
-        for batch in deposits:
-            self._drop((key, batch.id))
-            self._deposits[key, batch.id] = monotonic(), batch
-            self._bytes += len(batch.deposit)
-        self._trim()
-
-    def take(self, key: str) -> list[Batch]:
-        self._trim()
-        found = [batch for (owner, _), (_, batch) in self._deposits.items() if owner == key]
-        for batch in found:
-            self._drop((key, batch.id))
-        return found
-
-    def _trim(self) -> None:
-        while self._deposits:
-            oldest, (kept, _) = next(iter(self._deposits.items()))
-            if self._bytes <= DEPOSITED_BYTES and monotonic() - kept < _STANDBY_SECONDS:
-                return
-            self._drop(oldest)
-
-    def _drop(self, which: tuple[str, int]) -> None:
-        if dropped := self._deposits.pop(which, None):
-            self._bytes -= len(dropped[1].deposit)
 
 
 class RunHome:
@@ -120,13 +73,11 @@ class RunHome:
         self._peers = peers
         self._refs = refs
         self._seats: dict[str, _Seat] = {}
-        self._standby = _Standby()
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
             **_SYNC.served_by(self._sync),
             **_SYNC_PASSED_ON.served_by(partial(self._sync, pass_on=False)),
-            **_STANDBY.served_by(self._standby.keep),
             **_RUNS.served_by(self._runs),
         }
 
@@ -155,7 +106,6 @@ class RunHome:
         if seat.run:
             replies = [seat.run.sync(message, monotonic()) for message in messages]
             await self._end_if_over(key, seat)
-            await self._copy_deposits(key, seat, messages, replies)
             return replies
         if not pass_on or seat.owner not in self._peers.live.nodes:
             raise Unavailable("the enrichment run is moving to another node")
@@ -168,29 +118,6 @@ class RunHome:
             raise
         seat.failing = None
         return reply
-
-    async def _copy_deposits(self, key: str, seat: _Seat, messages: list[Sync], replies: list[Reply]) -> None:
-        seat.finished += (done.task for message in messages for done in message.done)
-        del seat.finished[:-_MAX_FINISHED]
-        deposits = [
-            Batch(task.id, task.samples, deposit=message.deposit[1], foreign=True, token=message.token)
-            for message, reply in zip(messages, replies, strict=True)
-            if reply.kept_deposit and message.deposit
-            for task in message.holding
-            if task.id == message.deposit[0] and isinstance(task, Batch)
-        ]
-        others = [
-            node
-            for node in candidates(self._peers.live.active(), key.removeprefix(OWNER))
-            if node != self._me
-        ]
-        if deposits and others:
-            copies, seat.finished = (key, deposits, seat.finished), []
-            try:
-                await _STANDBY.first(self._peers, others, copies)
-            except Unavailable:
-                for reply in replies:
-                    reply.kept_deposit = False
 
     async def _check(self, key: str, seat: _Seat) -> None:
         (entry,) = await self._refs.get(key)
@@ -206,8 +133,7 @@ class RunHome:
 
     async def _claim(self, key: str, seat: _Seat, job: Job) -> None:
         if revision := await self._refs.commit({key: seat.revision}, {key: self._me.id.encode()}):
-            inherited, deposits = bool(seat.revision), self._standby.take(key)
-            seat.run = Run(job, monotonic(), secrets.randbits(62), inherited, deposits if inherited else [])
+            seat.run = Run(job, monotonic(), secrets.randbits(62), inherited=bool(seat.revision))
             seat.owner, seat.revision, seat.failing = self._me.id, revision, None
         else:
             await self._check(key, seat)
