@@ -114,6 +114,12 @@ def dies_on_seven(rows):
     return double(rows)
 
 
+def dies_below_twelve(rows):
+    if min(rows["x"].to_pylist()) < 12:
+        os.kill(os.getpid(), signal.SIGKILL)
+    return double(rows)
+
+
 def holds_the_interpreter(rows):
     result = note(rows)
     ctypes.PyDLL(None).sleep(14)

@@ -34,13 +34,14 @@ from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.client.enrich import worker
-from hedgerow.client.enrich.order import Order
+from hedgerow.client.enrich.order import Life, Order
 from hedgerow.client.reading import stale
 from hedgerow.cluster.node.children import dying_with_parent
 from hedgerow.util.giving_up import give_up_everything
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
-"""How many workers may die, with no sample committed in between, before the command gives up."""
+"""How many workers may die, with no sign in between that `fn` works, before the command gives up."""
+_DEATHS_UNTIL_DOUBTED = 10
 _EXIT_SECONDS = 5
 """How long a worker that has reported may take to exit."""
 _POLL_SECONDS = 0.02
@@ -145,28 +146,28 @@ class _Crew:
     def __init__(self, run: Callable[..., EnrichmentReport], fn: str, size: int) -> None:
         wanted, self._wanting = multiprocessing.Pipe(duplex=False)
         """Closing it tells the workers to stop retrying."""
-        self._counts = multiprocessing.get_context("spawn").RawArray("q", 2 * size)
-        """For each rank, the samples computed and committed. They outlast a worker that dies."""
+        self._counts = multiprocessing.get_context("spawn").RawArray("q", 3 * size)
+        """For each rank, the samples computed and committed, and the proofs of `fn`. They outlast a worker."""
         self._work = partial(_work, run, fn, os.getpid(), wanted, self._counts)
         self._size = size
         self._workers: dict[Connection, BaseProcess] = {}
-        self._ranks: dict[Connection, int] = {}
+        self._lives: dict[Connection, tuple[int, Life]] = {}
 
     def finish(self, covered: Callable[[], int], bar: tqdm) -> EnrichmentReport:
         """What all its workers did. The first error, or SIGTERM, has the others stop cleanly."""
         signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         reports: list[EnrichmentReport] = []
-        deaths, committed, done = 0, 0, bar.n  # With no terminal, the bar does not count.
+        deaths, signs, done = 0, 0, bar.n  # With no terminal, the bar does not count.
         try:
             for rank in range(self._size):
-                self._start(rank)
+                self._start(rank, Life())
             while self._workers:
                 ready = wait(list(self._workers), 1)
                 with suppress(Unavailable):
                     if more := covered() - done:
                         bar.update(more)
                         deaths, done = 0, done + more
-                if committed < (committed := sum(self._counts[1::2])):
+                if signs < (signs := sum(self._counts[1::3]) + sum(self._counts[2::3])):
                     deaths = 0
                 for pipe in [
                     pipe for pipe, it in self._workers.items() if pipe in ready or not it.is_alive()
@@ -180,7 +181,10 @@ class _Crew:
                         raise HedgerowError(f"{deaths} workers in a row died, the last with status {status}")
                     else:
                         bar.write(f"A worker died with status {status}; starting another.", sys.stderr)
-                        self._start(self._ranks.pop(pipe))
+                        rank, last = self._lives.pop(pipe)
+                        self._start(
+                            rank, Life(succeeds=last.name, is_doubted=deaths >= _DEATHS_UNTIL_DOUBTED)
+                        )
         except (KeyboardInterrupt, Unavailable):
             self._wanting.close()
             raise
@@ -190,14 +194,14 @@ class _Crew:
             for pipe in list(self._workers):
                 self._reap(pipe)
         skipped = min(report.skipped for report in reports)
-        return EnrichmentReport(sum(self._counts[::2]), sum(self._counts[1::2]), skipped)
+        return EnrichmentReport(sum(self._counts[::3]), sum(self._counts[1::3]), skipped)
 
-    def _start(self, rank: int) -> None:
+    def _start(self, rank: int, life: Life) -> None:
         context = multiprocessing.get_context("spawn")
         ours, theirs = context.Pipe(duplex=False)
-        process = context.Process(target=self._work, args=(rank, theirs))
+        process = context.Process(target=self._work, args=(rank, life, theirs))
         process.start()
-        self._workers[ours], self._ranks[ours] = process, rank
+        self._workers[ours], self._lives[ours] = process, (rank, life)
         theirs.close()
 
     def _reap(self, pipe: Connection) -> tuple[EnrichmentReport | HedgerowError | None, int | None]:
@@ -232,14 +236,12 @@ def _work(
     wanted: Connection,
     counts: Any,
     rank: int,
+    life: Life,
     pipe: Connection,
 ) -> None:
-    lock = threading.Lock()
-
-    def progress(computed: int, committed: int) -> None:
-        with lock:
-            counts[2 * rank] += computed
-            counts[2 * rank + 1] += committed
+    def progress(*more: int) -> None:
+        for at, count in enumerate(more, 3 * rank):
+            counts[at] += count
 
     os.environ["HEDGEROW_RANK"] = str(rank)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent turns Ctrl-C into a clean stop.
@@ -247,7 +249,7 @@ def _work(
         dying_with_parent(parent)()
     threading.Thread(target=_give_up_with, args=(wanted,), daemon=True).start()
     try:
-        pipe.send(run(fn=_load(fn), progress=progress))
+        pipe.send(run(fn=_load(fn), progress=progress, life=life, on_proof=partial(progress, 0, 0, 1)))
     except HedgerowError as error:
         if isinstance(error, EnrichmentFailed) and error.__cause__:
             print_exception(error.__cause__)

@@ -54,6 +54,8 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
     """The manifest's count of the same name. While it stays, the branch loses no row and no value."""
     may_be_stale: bool = False
     """Whether it takes a search to rule out stale values of the job's keys."""
+    known_inputs: tuple[str, ...] = ()
+    """Each "producer/key" that the job's producer was ever given, on any branch."""
 
     def covers(self, other: "Scope", job: Job) -> bool:
         """Whether all that the job wants of `other` is here too."""
@@ -94,6 +96,8 @@ class Survey(msgspec.Struct, frozen=True, array_like=True, tag="survey"):
     """Whether it is to find those that needed it then, and that are still missing at the branch's head."""
     of_stale: bool = False
     """Whether it is to find a page of the stale rows instead. Then `start` is an address."""
+    of_managed: bool = False
+    """Whether it is to find the rows that have fresh values of all the keys instead. That is never a task."""
 
 
 class Batch(msgspec.Struct, array_like=True, tag="batch"):
@@ -160,6 +164,8 @@ class Sync(Request[Reply], frozen=True):
     leaving: bool = False
     token: str = ""
     """The name of the caller's token. The store sets it."""
+    succeeds: str = ""
+    """A worker that is known to have died, so that nobody need wait for its leases to lapse."""
 
     @property
     def access(self) -> Access:

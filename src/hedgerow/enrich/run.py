@@ -128,6 +128,10 @@ class Run:
                 timing.heard_of_leases()
             if self._pass is None:
                 self._failed, self._failed_at = {}, {}
+            if (
+                dead := self._workers.get(message.succeeds, worker)
+            ) is not worker and dead.token == worker.token:
+                self._dismiss(message.succeeds, died=True)
         while timing.clock - self._workers[name := next(iter(self._workers))].heard > timing.lease_seconds:
             self._dismiss(name, died=True)
         return worker

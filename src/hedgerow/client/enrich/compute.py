@@ -40,10 +40,10 @@ class Computer:
         self,
         fn: Callable[[pa.Table], Any],
         keys: Sequence[str],
-        managed: Callable[[], pa.Table | None],
+        managed: Callable[[], list[pa.Table]],
         earlier_stops: Sequence[str],
     ) -> None:
-        """`managed` finds a sample that has its keys from earlier, if there is one. With none, a broken `fn` looks
+        """`managed` finds samples that have their keys from earlier. With none, a broken `fn` looks
         like a stretch of bad samples. A first run then stops, and one with that among its `earlier_stops` goes on.
         """
         self.stopping = False
@@ -107,18 +107,23 @@ class Computer:
             self._known_good = given.take([0])
         return True
 
+    def works_on_a_success(self) -> bool | None:
+        """None if there is no earlier success. Several are tried, since some values may not be from this `fn`."""
+        samples = self._managed() if self._known_good is None else [self._known_good]
+        for good in samples:
+            try:
+                self._fn(good)
+            except BaseException as error:
+                if _is_a_signals(error):
+                    raise
+            else:
+                self.streak, self._patience, self._known_good = {}, MAX_FAILURES_IN_A_ROW, good
+                return True
+        return False if samples else None
+
     def _may_work(self, last: BaseException) -> bool:
         """Tell a stretch of bad samples from a failure of `fn` itself, such as the loss of its GPU."""
-        if (good := self._managed() if self._known_good is None else self._known_good) is None:
-            return self._goes_on(last)
-        try:
-            self._fn(good)
-        except BaseException as error:
-            if _is_a_signals(error):
-                raise
-            return False
-        self.streak, self._patience, self._known_good = {}, MAX_FAILURES_IN_A_ROW, good
-        return True
+        return self._goes_on(last) if (works := self.works_on_a_success()) is None else works
 
     def _goes_on(self, last: BaseException) -> bool:
         """Looking for a sample that another worker has managed may take a scan, so it is done ever less often."""

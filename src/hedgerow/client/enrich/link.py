@@ -1,6 +1,5 @@
 """A worker's side of its leases: a thread that sends heartbeats, asks for tasks and reports on them."""
 
-import os
 import random
 import threading
 from contextlib import suppress
@@ -12,6 +11,7 @@ from typing import Literal
 from msgspec import structs
 
 from hedgerow.client.enrich import heartbeat_proxy
+from hedgerow.client.enrich.order import Life
 from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import (
     HEARTBEAT_SECONDS,
@@ -33,11 +33,11 @@ _LEAVE_SECONDS = 3.0
 
 
 class Link:
-    def __init__(self, session: Session, job: Job, start: Scope, batch_size: int) -> None:
+    def __init__(self, session: Session, job: Job, start: Scope, batch_size: int, life: Life) -> None:
         self.verdict: Verdict | None = None
         self.has_ended_pass = False
         self._session = session
-        self._last = Sync(job, os.urandom(12).hex(), start, 0, [], batch_size=batch_size)
+        self._last = Sync(job, life.name, start, 0, [], batch_size=batch_size, succeeds=life.succeeds)
         self._current: Scope | None = start
         self._changed = threading.Condition()
         self._holding: dict[int, Task] = {}

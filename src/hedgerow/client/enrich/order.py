@@ -1,7 +1,8 @@
 """What a worker is asked to do."""
 
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+import os
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import pyarrow as pa
@@ -18,6 +19,16 @@ from hedgerow.util.caching import cached_property
 
 
 @dataclass(frozen=True)
+class Life:
+    """What a worker is told by whoever starts it again when it dies."""
+
+    name: str = field(default_factory=lambda: os.urandom(12).hex())
+    succeeds: str = ""
+    is_doubted: bool = False
+    """Whether so many have died in a row that `fn` may kill on any sample."""
+
+
+@dataclass(frozen=True)
 class Order:
     """The arguments of `Store.enrich`."""
 
@@ -31,7 +42,10 @@ class Order:
     batch_bytes: int
     types: Mapping[str, pa.DataType | str] | None
     progress: Callable[[int, int], object] = lambda computed, committed: None
-    """It is told how many more samples there are of each kind, from any thread."""
+    """It is told how many more samples there are of each kind."""
+    life: Life = field(default_factory=Life)
+    on_proof: Callable[[], object] = lambda: None
+    """It is called if a doubted worker's `fn` works on an earlier success."""
 
     def __post_init__(self) -> None:
         _ = self.filter  # Bad text is refused even if nothing is missing.
@@ -66,15 +80,21 @@ class Order:
             raise InvalidInput(f"types must map some of the keys to Arrow types, unlike {given!r:.200}")
         return {key: named_type(key, type) for key, type in given.items()}
 
-    def input_columns(self, snapshot: Snapshot) -> list[str]:
+    def input_columns(self, snapshot: Snapshot, known: Collection[str]) -> list[str]:
+        """A key that is a `known` input may have been detached from every row."""
         if self.columns is None:
             return [name for name in snapshot.schema.names if not is_key_column(name)]
-        names: list[str] = snapshot._select(self.columns or ["id"]).names
-        return names if "id" in names else ["id", *names]
+        names = self.columns or ["id"]
+        if isinstance(names, str) or not isinstance(names, Iterable):
+            raise InvalidInput(f"columns must be a list of distinct names, not {names!r:.200}")
+        snapshot._select([name for name in names if name not in known] or ["id"])
+        return list(dict.fromkeys(names if "id" in names else ["id", *names]))
 
-    def input_keys(self, snapshot: Snapshot) -> tuple[str, ...]:
+    def input_keys(self, snapshot: Snapshot, known: Collection[str]) -> tuple[str, ...]:
         """The keys that a row must have."""
-        return tuple(sorted(set(filter(is_key_column, self.input_columns(snapshot))) - self._outputs()))
+        return tuple(
+            sorted(set(filter(is_key_column, self.input_columns(snapshot, known))) - self._outputs())
+        )
 
     def _outputs(self) -> set[str]:
         return {key_column(self.producer, key) for key in self.keys}

@@ -14,12 +14,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from blake3 import blake3
+from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.client.enrich import key_types
-from hedgerow.client.enrich.compute import Computed, Computer
+from hedgerow.client.enrich.compute import PROBES, Computed, Computer
 from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
@@ -70,7 +71,9 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
         return EnrichmentReport(0, 0)
     where = blake3(order.filter.identity()).digest(16) if order.filter else b""
     snapshot = Snapshot(session, start.commit)
-    job = Job(order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot))
+    job = Job(
+        order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot, start.known_inputs)
+    )
     return _Worker(snapshot, order, job, start).run()
 
 
@@ -86,7 +89,7 @@ class _Worker:
         self._snapshot = snapshot
         self._order = order
         self._job = job
-        self._columns = order.input_columns(snapshot)
+        self._columns = order.input_columns(snapshot, start.known_inputs)
         self._filter = order.filter
         if self._filter:
             self._filter.check(snapshot.schema)
@@ -97,7 +100,7 @@ class _Worker:
                 )
         self._tested = self._filter.columns if self._filter else []
         self._inputs = list(dict.fromkeys(self._columns + self._tested))
-        self._link = Link(snapshot.session, job, start, order.batch_size)
+        self._link = Link(snapshot.session, job, start, order.batch_size, order.life)
         self._computer = Computer(
             lambda rows: key_types.with_own_integers(order.fn(rows), order.key_types),
             job.keys,
@@ -137,6 +140,9 @@ class _Worker:
 
     def _work(self, pool: Pool) -> None:
         upcoming = pool.submit(self._load)
+        # It holds a batch first, so that each death which follows a proof narrows one down.
+        if self._order.life.is_doubted and upcoming.result() and self._computer.works_on_a_success():
+            self._order.on_proof()
         while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
             upcoming = pool.submit(self._load)
             computed = self._computer.compute(loaded.rows.select(self._columns))
@@ -149,7 +155,7 @@ class _Worker:
 
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
-        while task := self._link.take(elsewhere=bool(self._computer.streak)):
+        while task := self._link.take(elsewhere=self._is_in_doubt()):
             if isinstance(task, Survey) and task.of_stale:
                 self._link.finish(self._survey_stale(task))
             elif isinstance(task, Survey):
@@ -159,6 +165,9 @@ class _Worker:
             else:
                 self._link.finish(Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped))
         return None
+
+    def _is_in_doubt(self) -> bool:
+        return bool(self._computer.streak) or (self._order.life.is_doubted and not self._computed)
 
     def _survey(self, survey: Survey) -> Done:
         order, gaps, skipped = self._order, 0, 0
@@ -220,7 +229,7 @@ class _Worker:
         elif count:
             bounds = (survey.start + (survey.stop - survey.start) * at // count for at in range(count + 1))
             for start, stop in pairwise(bounds):
-                yield from self._fitting(Survey(survey.id, survey.commit, start, stop))
+                yield from self._fitting(replace(survey, start=start, stop=stop))
 
     def _wanted(self, found: pa.Table) -> tuple[Mask, int]:
         """Which pass the filter and have their inputs, and how many pass it and lack one."""
@@ -245,19 +254,27 @@ class _Worker:
             task, self._select(rows, self._inputs), rows[ADDRESS].to_numpy(), reading, left, skipped
         )
 
-    def _managed(self) -> pa.Table | None:
-        key = key_column(self._job.producer, self._job.keys[0])
+    def _managed(self) -> list[pa.Table]:
+        """A few samples, each alone, whose values of the job's keys are there and fresh. Null is a value."""
         now = Snapshot.at(self._session, self._job.trunk)
-        if not now.count(key) or set(self._inputs) - set(now.schema.names):
-            return None
-        where = pc.field(key).is_valid()
-        found = now.head(1, self._columns, where=where & self._filter.expression if self._filter else where)
-        return found if len(found) else None
+        has_keys = all(now.count(key_column(self._job.producer, key)) for key in self._job.keys)
+        for stop in range(now.count() * has_keys, 0, -protocol.MAX_BATCH_ROWS):
+            window = Survey(0, now.id, max(stop - protocol.MAX_BATCH_ROWS, 0), stop, of_managed=True)
+            for part in self._fitting(window):
+                request = protocol.FindGaps(self._job, part, list({"id", *self._tested}), [])
+                count, found = self._session.exchange(request)
+                if count and found is not None and len(ids := found["id"].filter(self._wanted(found)[0])):
+                    present = [name for name in self._columns if name in now.schema.names]
+                    chosen = ids[:: -(-len(ids) // PROBES)].to_pylist()
+                    return [self._select(now.get([id], present), self._columns) for id in chosen]
+        return []
 
     def _select(self, rows: pa.Table, names: list[str]) -> pa.Table:
         """A column that has left the trunk since the start reads as null."""
+        schema = self._snapshot.schema
         for name in set(names) - set(rows.column_names):
-            rows = rows.append_column(name, pa.nulls(len(rows), self._snapshot.schema.field(name).type))
+            type = schema.field(name).type if name in schema.names else pa.null()
+            rows = rows.append_column(name, pa.nulls(len(rows), type))
         return rows.select(names).replace_schema_metadata()
 
     def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:

@@ -14,7 +14,7 @@ from hedgerow.engine.links import absorbed
 from hedgerow.engine.reading import selection
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
-from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import LIVE, MASKED, ROWS
 
 
 async def find_gaps(
@@ -37,11 +37,16 @@ async def rows_now(engine: Engine, version: Version, addresses: I64) -> I64:
     is_whole = (states & (LIVE | MASKED) == LIVE) & (addresses & POSITION_MASK < states & ROWS)
     if is_whole.all():
         return addresses
-    if not (states & (LIVE | SEEN)).all():
-        raise refusal
     groups = dict(grouped(addresses >> POSITION_BITS))
-    for number, segment in (await engine.segments.entries(list(groups))).items():
-        if segment.producer is not None or (addresses[groups[number]] & POSITION_MASK >= segment.size).any():
+    # The states cannot tell what was once held: a subset has not seen a segment of which it took a part.
+    entries = await engine.log.get(groups)
+    for number, group in groups.items():
+        segment = entries.get(number)
+        if (
+            not segment
+            or segment.producer is not None
+            or (addresses[group] & POSITION_MASK >= segment.size).any()
+        ):
             raise refusal
     if (held := await version.holds(addresses, states)).all():
         return addresses

@@ -49,7 +49,14 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
     record = derived.record_in(found.others[0])
     may_be_stale = stale.may_be_any(record, ref.head, version, request.producer, request.keys)
     return protocol.Scope(
-        ref.line, ref.head, commit.time, rows, gaps, version.manifest.removals, may_be_stale
+        ref.line,
+        ref.head,
+        commit.time,
+        rows,
+        gaps,
+        version.manifest.removals,
+        may_be_stale,
+        tuple(record.inputs),
     )
 
 
@@ -75,7 +82,11 @@ async def find(engine: Engine, request: protocol.FindGaps) -> tuple[int, pa.Tabl
     while (at := start + sum(piece.stop - piece.start for piece in pieces)) < stop:
         pieces += await reads.pieces(engine, version, at, stop)
     rows = RowSet.spanning(*await reads.ranges_of(version, pieces))
-    addresses, gaps = await find_gaps(engine, version, request.job.producer, request.job.keys, rows)
+    if request.survey.of_managed:
+        lacking = await _lacking(engine, version, request.job, rows.addresses)
+        gaps = len(addresses := np.setdiff1d(rows.addresses, lacking, assume_unique=True))
+    else:
+        addresses, gaps = await find_gaps(engine, version, request.job.producer, request.job.keys, rows)
     found = await _columns(engine, version, addresses, request.columns)
     if gaps:
         found[protocol.SIZE] = await row_sizes(engine, version, addresses, _present(version, request.sized))

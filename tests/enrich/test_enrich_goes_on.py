@@ -1,0 +1,90 @@
+"""Only bad samples are given up, and nothing else ends a run."""
+
+import subprocess
+import sys
+
+import pytest
+from enrich_rig import assert_doubled, double, environment, ids, load, missing, once
+from test_enrich_rules import JOB, Worker, World
+
+from hedgerow import EnrichmentFailed, NotFound
+from hedgerow.enrich.protocol import Sync
+
+SOUND = {131, 197, 263}
+
+
+def picky(rows):
+    if not SOUND.issuperset(x % 1000 for x in rows["x"].to_pylist()):
+        raise ValueError("bad")
+    return double(rows)
+
+
+def failures(store, trunk, keys, fn):
+    with pytest.raises(EnrichmentFailed) as failed:
+        store.enrich(trunk, "p", keys, fn)
+    assert "stopped early" not in str(failed.value)
+    return failed.value.total
+
+
+def test_a_stale_value_is_no_earlier_success(store, n):
+    load(store, n.main, 300)
+    load(store, n.main, 1, 1131)
+    store.enrich(n.main, "p", ["y"], double)
+    store.branch(n.main).import_rows({"id": ids(300), "x": range(2000, 2300)}, replace=True)
+    assert failures(store, n.main, ["y"], picky) == 297
+
+
+def test_a_null_is_one(store, n):
+    def fn(rows):
+        return {**picky(rows).to_pydict(), "a": [None] * len(rows)}
+
+    load(store, n.main, 1, 1131)
+    store.enrich(n.main, "p", ["a", "y"], fn)
+    load(store, n.main, 300)
+    assert failures(store, n.main, ["a", "y"], fn) == 297
+
+
+def test_a_bad_sample_that_was_filled_in_does_not_hide_a_success(store, n):
+    load(store, n.main, 2, 1130)
+    store.branch(n.main).attach("p", {"id": ids(2, 1130), "y": [0, 2262]})
+    load(store, n.main, 300)
+    assert failures(store, n.main, ["y"], picky) == 297
+
+
+def test_a_subsets_last_row_of_an_import_is_corrected_meanwhile(store, n):
+    load(store, n.main, 5)
+    store.pin(n.main, n.subset, where="x == 2")
+    team = store.create_branch(n.team, n.subset)
+    store.enrich(
+        n.team, "p", ["y"], once(lambda: team.import_rows({"id": ids(1, 2), "x": [9]}, replace=True))
+    )
+    assert_doubled(store, n.team)
+
+
+def test_an_input_that_is_detached_everywhere_is_skipped_and_a_misspelt_one_refused(store, n):
+    load(store, n.main, 3)
+    store.branch(n.main).attach("asr", {"id": ids(3), "text": list("abc")})
+    store.enrich(n.main, "p", ["y"], double, columns=["x", "asr/text"])
+    store.branch(n.main).detach("asr")
+    assert store.enrich(n.main, "p", ["y"], double, columns=["x", "asr/text"]).skipped == 3
+    with pytest.raises(NotFound, match="asr/txet"):
+        store.enrich(n.main, "p", ["y"], double, columns=["x", "asr/txet"])
+
+
+@pytest.mark.parametrize(("token", "inherits"), [("alice", True), ("bob", False)])
+def test_a_successor_with_the_same_token_waits_for_no_lease(token, inherits):
+    world = World(10, range(10))
+    Worker(world, "dead", "alice").take_batch()
+    hello = Sync(JOB, "next", world.scope(), 1, [], want="next", batch_size=10, token=token, succeeds="dead")
+    assert bool(world.run.sync(hello, world.now).task) == inherits
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+def test_the_command_gets_through_a_stretch_of_deadly_samples(store, address, n, tmp_path):
+    """They take more deaths in a row than the command allows a `fn` that is not known to work."""
+    load(store, n.main, 16, -2)
+    arguments = f"enrich {n.main} --producer p --keys y --fn enrich_rig:dies_below_twelve".split()
+    command = [sys.executable, "-m", "hedgerow", *arguments]
+    done = subprocess.run(command, env=environment(address, tmp_path), capture_output=True, text=True)
+    assert "fn failed on 14 of the samples" in done.stderr
+    assert sorted(missing(store, n.main)) == sorted(ids(14, -2))
