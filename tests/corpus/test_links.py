@@ -1,5 +1,6 @@
 """Linked audio gives the same bytes as stored audio, or an error."""
 
+import asyncio
 import json
 import os
 import pickle
@@ -16,6 +17,9 @@ from linked import CLIPS, FILES, Linked, clips
 
 import hedgerow
 from hedgerow import Conflict, InvalidInput, SourceChanged
+from hedgerow.backup import linked as counting
+from hedgerow.client.admin import links
+from hedgerow.collect import linked as listing
 from hedgerow.corpus import export_snapshot, import_corpus
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
@@ -25,8 +29,17 @@ LARGE = key_of(CLIPS["large"])
 LONG = pc.binary_length(pc.field("payload")) > 10_000
 
 
+@pytest.fixture(scope="module")
+def used_stores():
+    yield (addresses := set())
+    for address in addresses:
+        if address[1]:  # Until then, `check` reads the sources of deleted branches.
+            hedgerow.connect(*address).gc()
+
+
 @pytest.fixture
-def lab(address, tmp_path, n):
+def lab(address, tmp_path, n, used_stores):
+    used_stores.add(address)
     made = Linked(address, tmp_path, n)
     yield made
     for name in n.among(made.store.branches()):  # Other tests check the shared cluster.
@@ -309,6 +322,22 @@ def test_check_reports_each_source_that_is_gone_or_changed_once(alone, n):
     assert "4 linked clips: 2 gone" in alone.run("check", status=1)
 
 
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_lost_source_fails_check_only_while_a_branch_or_pin_shows_it(alone, n, is_pinned):
+    alone.load()
+    for name in "small", "large":
+        (alone.folder / f"wavs/{name}.wav").unlink()
+    alone.store.branch(n.main).remove(["small"])
+    report = alone.store.check()
+    assert (report.linked, report.changed_sources, report.changed_in_history) == (4, 1, 1)
+    assert [each.object for each in report.findings] == [f"{alone.folder}/wavs/large.wav"]
+    if is_pinned:
+        alone.store.pin(n.main, n.pin)
+    alone.store.branch(n.main).remove(["large"])
+    assert f"only in earlier commits: {2 - is_pinned} more" in alone.run("check", status=int(is_pinned))
+
+
+@pytest.mark.usefixtures("any_disk")
 def test_check_still_reports_if_the_linked_rows_are_lost(alone, tmp_path):
     alone.load()
     shutil.copytree(tmp_path / "store", copy := tmp_path / "damaged")
@@ -397,9 +426,63 @@ def test_no_request_can_name_the_branch_of_absorbed_audio(lab, n):
             use("/absorbed/")
 
 
-@pytest.mark.xfail(strict=True, reason="a backup counts only the links that a branch or pin shows")
 @pytest.mark.filterwarnings("ignore:the backup lacks")
 def test_a_backup_counts_the_links_of_earlier_commits(alone, n, tmp_path):
     alone.load()
     alone.store.branch(n.main).remove(list(CLIPS))
     assert alone.store.backup(tmp_path / "backup").linked == len(CLIPS)
+    assert alone.store.check().linked == len(CLIPS)
+    assert hedgerow.restore(tmp_path / "backup", tmp_path / "restored").linked == len(CLIPS)
+    assert "Absorbed 4 clips" in alone.run("link", "absorb")
+    assert alone.store.backup(tmp_path / "backup").linked == alone.store.check().linked == 0
+
+
+@pytest.mark.filterwarnings("ignore:the backup lacks")
+def test_links_that_no_commit_shows_are_not_counted(alone, n, tmp_path):
+    alone.load(link=False)
+    alone.store.branch(n.main).remove(["large"])
+    alone.store.create_branch(n.partly)
+    rows = alone.at().scan().read_all()
+    alone.store.branch(n.partly).import_rows(rows.select([it for it in rows.column_names if "/" not in it]))
+    alone.load("partly"), alone.load("partly"), alone.load("dropped")
+    assert alone.store.backup(tmp_path / "backup").linked == alone.store.check().linked == 1 + len(CLIPS)
+    alone.store.delete_branch(n.dropped, force=True)
+    alone.store.gc()
+    assert alone.store.backup(tmp_path / "backup").linked == alone.store.check().linked == 1
+
+
+@pytest.mark.filterwarnings("ignore:the backup lacks")
+def test_a_backup_lists_only_the_links_that_are_new(alone, n, tmp_path, monkeypatch):
+    alone.load()
+    alone.store.backup(tmp_path / "backup")
+    alone.forge("main", "new", Link(LARGE, alone.place, "wavs/large.wav", 0))
+    first_rows, listed = listing.first_rows, []
+
+    async def noting(*args):
+        found = await first_rows(*args)
+        listed.extend(map(len, found[0].values()))
+        return found
+
+    monkeypatch.setattr(listing, "first_rows", noting)
+    assert [alone.store.backup(tmp_path / "backup").linked for _ in "12"] == [5, 5]
+    assert listed == [1]
+
+
+@pytest.mark.filterwarnings("ignore:the backup lacks")
+@pytest.mark.parametrize("meanwhile", ["absorbed", "collected"])
+def test_a_backup_counts_the_links_of_its_own_instant(alone, n, tmp_path, monkeypatch, meanwhile):
+    alone.load()
+    count = counting.count
+
+    def change():
+        if meanwhile == "absorbed":
+            return links.absorb(alone.store.session, None, pytest.fail)
+        return alone.store.delete_branch(n.main, force=True), alone.store.gc()
+
+    async def late(*args):
+        monkeypatch.setattr(counting, "count", count)
+        await asyncio.to_thread(change)
+        return await count(*args)
+
+    monkeypatch.setattr(counting, "count", late)
+    assert [alone.store.backup(tmp_path / "backup").linked for _ in "12"] == [len(CLIPS), 0]

@@ -106,3 +106,10 @@ def test_the_answers_are_the_same_and_no_stored_clip_becomes_a_link(tmp_path, se
         assert mixed.snapshot(into).digest() == plain.snapshot(into).digest(), number
         safe, everything = shown(mixed, into)
         assert not isinstance(answer, tuple) or stored & everything <= safe, number
+    mixed.gc()
+    commits = {commit.id for name in BRANCHES for commit in mixed.log(name, merged=True)}
+    assert unabsorbed(mixed, None) == set().union(*(unabsorbed(mixed, commit) for commit in commits))
+
+
+def unabsorbed(store, ref):
+    return {each.link for batch in links.unabsorbed(store.session, ref) for each in batch}

@@ -3,7 +3,8 @@
 from collections.abc import AsyncIterator, Container
 from typing import cast
 
-from hedgerow.backup import contents
+from hedgerow.api.limits import ABSORBED
+from hedgerow.backup import contents, linked
 from hedgerow.backup.contents import Copy
 from hedgerow.backup.cut import Cut
 from hedgerow.collect.lost_parts import LostAudio
@@ -38,8 +39,9 @@ async def find(lost: Container[str], cut: Cut, copy: Copy) -> LostAudio:
 async def holds_segments(lost: LostAudio, cut: Cut, copy: Copy) -> bool:
     """Whether a branch or pin has rows or values in a segment that is lost."""
     if lost.segments:
+        absorbed = await _absorbed(cut, copy)
         async for _, version in _refs(cut, copy):
-            if (await version.are_live(lost.segments)).any():
+            if await lost.needs_segments(version, absorbed):
                 return True
     return False
 
@@ -47,15 +49,25 @@ async def holds_segments(lost: LostAudio, cut: Cut, copy: Copy) -> bool:
 async def refs_showing(lost: LostAudio, cut: Cut, copy: Copy) -> list[str]:
     """The branches and pins that have a row with such audio now. The copy must have all else."""
     objects = cast(Objects, copy)
-    rows, _ = await lost.rows(Segments(cast(Log, None), objects, 0))  # It is given the entries.
+    segments = Segments(cast(Log, None), objects, 0)  # It is given the entries.
+    rows, _ = await lost.rows(segments, await _absorbed(cut, copy))
     if not len(rows):
         return []
     return sorted([name async for name, version in _refs(cut, copy) if (await version.holds(rows)).any()])
 
 
 async def _refs(cut: Cut, copy: Copy) -> AsyncIterator[tuple[str, Version]]:
+    commits = _commits(copy)
+    async for name, head in contents.heads(cut, copy, cut.under(records.REF), cut.epoch.parked):
+        if name != ABSORBED:
+            yield name, await commits.version(head)
+
+
+async def _absorbed(cut: Cut, copy: Copy) -> Version | None:
+    return await _commits(copy).version(head) if (head := await linked.absorbed_head(copy, cut)) else None
+
+
+def _commits(copy: Copy) -> Commits:
     packs = Packs(cast(Refs, _NoRefs()), cast(Objects, copy))
     packs.may_ride = False
-    commits = Commits(packs, _CACHE_BYTES)
-    async for name, head in contents.heads(cut, copy, cut.under(records.REF), cut.epoch.parked):
-        yield name, await commits.version(head)
+    return Commits(packs, _CACHE_BYTES)

@@ -8,7 +8,9 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
+from hedgerow.api.limits import COMMIT_ID
 from hedgerow.api.request import Access, Request
+from hedgerow.collect.linked import SEGMENTS_AT_ONCE
 from hedgerow.errors import InvalidInput
 from hedgerow.storage.objects import NAME, Bytes
 
@@ -18,6 +20,7 @@ OBJECTS_A_READ = 256
 
 ObjectName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{NAME.pattern}\Z")]
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]
+Number: TypeAlias = Annotated[int, msgspec.Meta(ge=1, lt=10**12)]
 Exchange: TypeAlias = Callable[[Request[Any], pa.Table | None], Awaitable[tuple[Any, pa.Table | None]]]
 """Sends a request to one store, and tries again for as long as is reasonable."""
 
@@ -48,6 +51,16 @@ class HoldObjects(Transfer[None], frozen=True):
     cost = Cost("heartbeat", NAMES_BYTES)
     hold: Nonce
     epoch: int
+
+
+class CountUnread(Transfer[list[int | None]], frozen=True):
+    """For the first few of these ascending segments, the clips that only sources have. None if it is collected."""
+
+    answer = list[int | None]
+    cost = Cost("scan", NAMES_BYTES)
+    segments: Annotated[list[Number], msgspec.Meta(min_length=1, max_length=SEGMENTS_AT_ONCE)]
+    absorbed: Annotated[str, msgspec.Meta(pattern=rf"^({COMMIT_ID.pattern})?\Z")]
+    """The head of that branch, if there was one."""
 
 
 class BeginRestore(Transfer[bool], frozen=True):

@@ -6,8 +6,10 @@ from contextlib import suppress
 from functools import lru_cache
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import leftovers, operations
+from hedgerow.backup import leftovers, linked, operations
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.contents import Readable
 from hedgerow.backup.cut import (
@@ -80,6 +82,7 @@ async def save(
         await folder.sync_all()
     notes = {LACKING: copier.harm, LACKING_OBJECTS: copier.lacked}
     noted = {key: str(value).encode() for key, value in notes.items() if value}
+    clips = await linked.count(source, objects, cut)
     await _publish(refs, objects, before, cut, {**_decided(cut, copier.needed), **noted})
     if copier.dropped is None:
         await _delete_all_but(objects, copier.needed)
@@ -93,7 +96,7 @@ async def save(
         await folder.record(refs)  # While it is untidy, or the last run's sums could vouch for this one.
     if cut is cut.original:  # The next run must not build on one that was amended.
         await refs.commit({}, {UNTIDY: None})
-    return copier.copied()
+    return replace(copier.copied(), linked=clips)
 
 
 async def _between_collections(copier: Copier, cut: Cut) -> Cut:

@@ -31,6 +31,8 @@ def check(store: Store, as_json: bool) -> None:
             click.echo(
                 f"Read the sources of {report.linked:,} linked clips: {report.changed_sources:,} gone or changed."
             )
+        if report.changed_in_history:
+            click.echo(f"Gone or changed, but only in earlier commits: {report.changed_in_history:,} more.")
         if report.resumed:
             click.echo(
                 f"It went on from an interrupted check, which had verified {report.resumed:,} of them."

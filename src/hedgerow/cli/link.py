@@ -48,12 +48,13 @@ def list_(store: Store, as_json: bool) -> None:
 
 
 @link.command()
-@click.argument("ref")
+@click.argument("ref", required=False)
 @store_option
 @json_option
-def absorb(store: Store, ref: str, as_json: bool) -> None:
-    """Store the audio that REF's rows link to. No commit or digest changes. If it is stopped, run it again.
+def absorb(store: Store, ref: str | None, as_json: bool) -> None:
+    """Store the audio that REF's rows link to, or with no REF, those of every commit.
 
+    No commit or digest changes. If it is stopped, run it again.
     Clips whose sources are gone or changed are listed, and the exit status is then 1.
     """
     with tqdm(unit="B", unit_scale=True, disable=None, leave=False) as bar:

@@ -38,16 +38,43 @@ class FindLinked(Request[int], frozen=True):
 
 
 class ListUnread(Request[None], frozen=True):
-    """The column `LINK` for those of the rows at each "address" in the data whose audio only its source has."""
+    """Each "address" in the data whose row's audio only its source has, with its "unread"."""
 
     cost = Cost("lookup", DATA_BYTES)
     commit: str
+    with_absorbed: bool = False
+
+
+class ListUnreadIds(Request[None], frozen=True):
+    """As `ListUnread`, for each "id" in the data. With no commit, it is for their rows on any branch."""
+
+    cost = Cost("lookup", DATA_BYTES)
+    commit: str
+
+
+class ListAllUnread(Request[int], frozen=True):
+    """As `ListUnread`, for the rows of any commit in the next few segments. The answer is the next `after`, or 0."""
+
+    answer = int
+    cost = Cost("scan", NAMES_BYTES)
+    after: Position
+    with_absorbed: bool = False
 
 
 class Absorb(Request[None], frozen=True):
     """Its data has each "link" and its "payload". It can be repeated."""
 
     cost = Cost("write", DATA_BYTES)
+
+    @property
+    def access(self) -> Access:
+        return "write"
+
+
+class Secure(Request[None], frozen=True):
+    """Verifies what is stored for each "link" in its data. Its "is_safe" says whether the source can go."""
+
+    cost = Cost("scan", DATA_BYTES)
 
     @property
     def access(self) -> Access:

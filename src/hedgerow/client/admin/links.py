@@ -1,26 +1,34 @@
-"""Naming places, and going through the links that refs show: to count, check or absorb them."""
+"""Naming places, and going through the links that commits show: to count, check or absorb them."""
 
 import os
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
-from hedgerow.api.outcomes import Checked, Finding
+from hedgerow.api.outcomes import Checked, Commit, Finding
 from hedgerow.client.links.fetching import Unread, fetch, listed
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session
 from hedgerow.errors import NotFound, SourceChanged, Unavailable
 from hedgerow.format import payloads
-from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.claims import I64
 from hedgerow.format.links import LINK
 from hedgerow.format.segment import MAX_ROWS, part_bounds
 from hedgerow.service import messages
-from hedgerow.service.links import Absorb, ListPlaces, ListUnread, NamePlace
+from hedgerow.service.links import (
+    Absorb,
+    ListAllUnread,
+    ListPlaces,
+    ListUnread,
+    ListUnreadIds,
+    NamePlace,
+    Secure,
+)
 
 _BATCH_BYTES = 24 << 20
 _BATCHES_AT_ONCE = 4
@@ -51,22 +59,22 @@ def add(session: Session, name: str, place: str) -> str:
 
 def absorb(
     session: Session,
-    ref: str,
+    ref: str | None,
     on_problem: Callable[[SourceChanged], object],
     progress: Callable[[int], object] = lambda _: None,
 ) -> Absorbed:
     """A clip that cannot be had does not stop the others. `progress` gets the bytes of each batch."""
 
     def store(batch: list[Unread]) -> tuple[list[int], list[SourceChanged]]:
-        found = fetch(batch)
+        is_safe = session.fetch(Secure(), pa.table({"link": [it.link for it in batch]}))["is_safe"]
+        batch = [it for it, stays in zip(batch, is_safe.to_pylist(), strict=True) if not stays]
+        found = fetch(batch) if batch else []
         good = [(it.link, data) for it, data in zip(batch, found, strict=True) if isinstance(data, bytes)]
-        if good:
-            columns = [pa.array(each, pa.binary()) for each in zip(*good, strict=True)]
-            session.call(Absorb(), pa.table(columns, ["link", "payload"]))
+        send(session, good)
         return [len(data) for _, data in good], _failures(found)
 
     done = Absorbed(0, 0, 0)
-    for sizes, failures in prefetch(store, unabsorbed(session, ref), _BATCHES_AT_ONCE):
+    for sizes, failures in prefetch(store, unabsorbed(session, ref, True), _BATCHES_AT_ONCE):
         done = Absorbed(done.clips + len(sizes), done.bytes + sum(sizes), done.left_out + len(failures))
         progress(sum(sizes))
         for failure in failures:
@@ -74,23 +82,54 @@ def absorb(
     return done
 
 
-def unabsorbed(session: Session, ref: str) -> Iterator[list[Unread]]:
-    """In batches, the clips of a ref that only their sources have."""
-    return _batches(_unread(session, ref, defaultdict(int)))
+def send(session: Session, clips: Sequence[tuple[bytes, bytes]]) -> None:
+    """Absorb these links, each with its bytes."""
+    if clips:
+        columns = [pa.array(each, pa.binary()) for each in zip(*clips, strict=True)]
+        session.call(Absorb(), pa.table(columns, ["link", "payload"]))
+
+
+def unabsorbed(session: Session, ref: str | None, with_absorbed: bool = False) -> Iterator[list[Unread]]:
+    """In batches, the clips of a ref, or of any commit, that only their sources have."""
+    pages = _unread_anywhere(session, with_absorbed) if ref is None else _unread(session, ref, with_absorbed)
+    return (listed(batch["unread"]) for batch in _batches(pages))
+
+
+def unabsorbed_among(session: Session, ids: pa.ChunkedArray, commit: str = "") -> Iterator[list[Unread]]:
+    """The same for the rows with these ids, in a commit or else on any branch."""
+    asked = (pa.table({"id": ids[at : at + MAX_ROWS]}) for at in range(0, len(ids), MAX_ROWS))
+    pages = filter(None, (session.exchange(ListUnreadIds(commit), each)[1] for each in asked))
+    return (listed(batch["unread"]) for batch in _batches(pages))
+
+
+def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: pa.Table) -> set[str]:
+    """After an import by link, store the clips whose rows kept an older link that is dead. Returns their ids."""
+    if not commit.unchanged or LINK not in rows.column_names:
+        return set()
+    given, dead = dict(zip(rows["id"].to_pylist(), rows[LINK].to_pylist(), strict=True)), set[str]()
+    for batch in unabsorbed_among(session, rows["id"], commit.id):
+        if older := [it for it in batch if given[it.id] not in (None, it.link)]:
+            dead.update(
+                it.id for it, data in zip(older, fetch(older), strict=True) if not isinstance(data, bytes)
+            )
+    if dead:
+        stored = rows.filter([id in dead for id in rows["id"].to_pylist()]).drop_columns(LINK)
+        session.operate(replace(request, op_id=f"{request.op_id}/stored"), stored)
+    return dead
 
 
 def check(session: Session, report: Checked) -> Checked:
-    """Reads the source of each clip that a branch or pin shows, and adds to the report."""
-
-    def read(batch: list[Unread]) -> tuple[int, list[SourceChanged]]:
-        return len(batch), _failures(fetch(batch))
-
+    """Reads the source of each clip that any commit shows, and adds to the report."""
     try:
-        for clips, failures in prefetch(read, _batches(_unread_anywhere(session)), _BATCHES_AT_ONCE):
-            report.linked += clips
-            report.changed_sources += len(failures)
-            room = max(_MOST_FINDINGS - len(report.findings), 0)
-            report.findings += [Finding("source", each.place, str(each)) for each in failures[:room]]
+        failed = [np.zeros(0, np.int64)]
+        for addresses, failures in _read_sources(_unread_anywhere(session)):
+            report.linked += len(addresses)
+            failed.append(addresses[list(failures)])
+        left = np.sort(np.concatenate(failed))
+        for head in _heads(session) if len(left) else ():
+            with suppress(NotFound):  # Its branch was deleted and collected meanwhile.
+                left = _report_shown(session, head, left, report) if len(left) else left
+        report.changed_in_history = len(left)
     except Unavailable as error:
         if not (report.missing or report.damaged):
             raise
@@ -99,54 +138,82 @@ def check(session: Session, report: Checked) -> Checked:
 
 
 def count(session: Session) -> int:
-    """Of the clips that branches and pins show, those that only their sources have."""
+    """Of the clips that any commit shows, those that only their sources have."""
     return sum(map(len, _unread_anywhere(session)))
 
 
 def left_out(count: int) -> str:
     clips = "1 linked clip, which lasts" if count == 1 else f"{count:,} linked clips, which last"
-    return f"the audio of {clips} only as long as the source: `hedgerow link absorb REF` stores it"
+    return f"the audio of {clips} only as long as the source: `hedgerow link absorb` stores it"
 
 
 def _failures(found: Iterable[bytes | SourceChanged]) -> list[SourceChanged]:
     return [each for each in found if isinstance(each, SourceChanged)]
 
 
-def _batches(pages: Iterable[pa.ChunkedArray]) -> Iterator[list[Unread]]:
-    for unread in map(listed, pages):
-        sizes = np.array([payloads.size_of(each.link) for each in unread])
-        yield from (unread[start:stop] for start, stop in pairwise(part_bounds(sizes, _BATCH_BYTES)))
+def _read_sources(pages: Iterable[pa.Table]) -> Iterator[tuple[I64, dict[int, SourceChanged]]]:
+    """The addresses of each batch, and its failures by their indexes."""
+
+    def read(batch: pa.Table) -> tuple[I64, dict[int, SourceChanged]]:
+        found = enumerate(fetch(listed(batch["unread"])))
+        return batch["address"].to_numpy(), {at: it for at, it in found if isinstance(it, SourceChanged)}
+
+    return prefetch(read, _batches(pages), _BATCHES_AT_ONCE)
 
 
-def _unread_anywhere(session: Session) -> Iterator[pa.ChunkedArray]:
-    """A row comes once, however many refs show it."""
-    heads, after, has_places = set[str](), "", bool(places(session))
-    while has_places and (page := session.call(messages.ListRefs(after, False))):
+def _report_shown(session: Session, head: str, failed: I64, report: Checked) -> I64:
+    """Reports those of these ascending addresses that the commit shows, and returns the others.
+
+    Their sources are tried again, since the errors of a whole corpus would not have fitted in memory.
+    """
+    is_shown = np.zeros(len(failed), bool)
+    for ranges in filter(None, Source(session, head, session.call(messages.Describe(head)).rows).linked()):
+        for start, stop in zip(
+            failed.searchsorted(ranges["start"]), failed.searchsorted(ranges["stop"]), strict=True
+        ):
+            is_shown[start:stop] = True
+    for _, failures in _read_sources(_unread_at(session, head, failed[is_shown])):
+        report.changed_sources += len(failures)
+        room = max(_MOST_FINDINGS - len(report.findings), 0)
+        report.findings += [Finding("source", each.place, str(each)) for each in failures.values()][:room]
+    return failed[~is_shown]
+
+
+def _heads(session: Session) -> set[str]:
+    heads, after = set[str](), ""
+    while page := session.call(messages.ListRefs(after, False)):
         heads.update(ref.head for ref in page)
         after = page[-1].name
-    seen = defaultdict[int, int](int)
-    for head in heads:
-        with suppress(NotFound):  # Its branch was deleted and collected meanwhile.
-            yield from _unread(session, head, seen)
+    return heads
 
 
-def _unread(session: Session, ref: str, seen: defaultdict[int, int]) -> Iterator[pa.ChunkedArray]:
+def _batches(pages: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    for page in pages:
+        sizes = np.array([payloads.size_of(each.link) for each in listed(page["unread"])])
+        yield from (page[start:stop] for start, stop in pairwise(part_bounds(sizes, _BATCH_BYTES)))
+
+
+def _unread_anywhere(session: Session, with_absorbed: bool = False) -> Iterator[pa.Table]:
+    """A row comes once, however many commits show it."""
+    after, has_more = 0, bool(places(session))
+    while has_more:
+        after, found = session.exchange(ListAllUnread(after, with_absorbed))
+        has_more = after > 0
+        if found:
+            yield found
+
+
+def _unread(session: Session, ref: str, with_absorbed: bool) -> Iterator[pa.Table]:
     commit = session.call(messages.Describe(ref))
-    for ranges in Source(session, commit.id, commit.rows).linked():
-        new = _unseen(ranges, seen)
-        for at in range(0, len(new), MAX_ROWS):
-            asked = pa.table({"address": new[at : at + MAX_ROWS]})
-            if found := session.exchange_links(ListUnread(commit.id), asked)[1]:
-                yield found[LINK]
+    for ranges in filter(None, Source(session, commit.id, commit.rows).linked()):
+        rows = np.concatenate(list(map(np.arange, ranges["start"].to_pylist(), ranges["stop"].to_pylist())))
+        yield from _unread_at(session, commit.id, rows, with_absorbed)
 
 
-def _unseen(ranges: pa.Table, seen: defaultdict[int, int]) -> I64:
-    """`seen` has a bit for each position, by segment."""
-    found = [np.zeros(0, np.int64)]
-    for start, stop in zip(ranges["start"].to_pylist(), ranges["stop"].to_pylist(), strict=True):
-        number, first = divmod(start, 1 << POSITION_BITS)
-        if new := ((1 << stop - start) - 1) & ~(seen[number] >> first):
-            seen[number] |= new << first
-            bits = np.frombuffer(new.to_bytes((stop - start + 7) // 8, "little"), np.uint8)
-            found.append(start + np.flatnonzero(np.unpackbits(bits, bitorder="little")))
-    return np.concatenate(found)
+def _unread_at(
+    session: Session, commit: str, addresses: I64, with_absorbed: bool = False
+) -> Iterator[pa.Table]:
+    for at in range(0, len(addresses), MAX_ROWS):
+        asked = pa.table({"address": addresses[at : at + MAX_ROWS]})
+        if found := session.exchange(ListUnread(commit, with_absorbed), asked)[1]:
+            yield found

@@ -1,6 +1,11 @@
-"""Reading rows that may have links. A payload is what was absorbed for its link, or is left to the reader."""
+"""Reading rows that may have links. A payload is what was absorbed for its link, or is left to the reader.
 
-from collections.abc import Mapping, Sequence
+A row of the hidden branch only says where bytes were stored. If they are lost, the link counts as never absorbed.
+"""
+
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from contextlib import suppress
+from typing import TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -12,14 +17,20 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segments import Types
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.links import places
 from hedgerow.engine.operations import directory
 from hedgerow.errors import Unavailable
 from hedgerow.format import links, payloads
-from hedgerow.format.claims import I64, claim_ids
+from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Claims, Mask, claim_ids, distinct, grouped
 from hedgerow.format.links import LINK, UNREAD, Link
 from hedgerow.format.payloads import APART
-from hedgerow.format.records import Ref, ref_in
+from hedgerow.format.records import ref_in
+from hedgerow.storage.copies import Copies, verify_copies
+from hedgerow.storage.objects import Lost, Objects
+from hedgerow.util.tasks import map_limited
+
+_Unreadable: TypeAlias = Callable[[Objects, Collection[str]], Awaitable[Mapping[str, Copies]]]
 
 
 async def take(engine: Engine, addresses: I64, types: Types) -> dict[str, pa.Array]:
@@ -39,39 +50,96 @@ async def gather(engine: Engine, runs: Runs, count: int, types: Types) -> dict[s
     rows = np.zeros(count, np.int64)
     rows[list(linked)] = await find(engine, list(linked.values()))
     if rows.any():
-        kept = (await engine.segments.take(rows, {"payload": pa.binary()}))["payload"]
-        found["payload"] = values.canonical(pc.coalesce(kept, found["payload"]))
+        try:
+            kept = await engine.segments.take(rows, {"payload": pa.binary()})
+        except Lost:
+            rows[await are_lost(engine, rows, _unreadable)] = 0
+            kept = await engine.segments.take(rows, {"payload": pa.binary()})
+        found["payload"] = values.canonical(pc.coalesce(kept["payload"], found["payload"]))
     if left := {at: link for at, link in linked.items() if not rows[at]}:
         found[LINK] = await _unread(engine, runs.expanded(count), left)
     return found
 
 
-async def unread_among(engine: Engine, addresses: I64) -> pa.Array:
-    """Those of these rows whose payloads only their sources have."""
-    linked = links.among((await engine.segments.take(addresses, {APART: pa.binary()}))[APART])
-    rows = await find(engine, list(linked.values()))
-    left = {at: link for (at, link), row in zip(linked.items(), rows, strict=True) if not row}
-    return (await _unread(engine, addresses, left)).drop_null()
+async def links_at(engine: Engine, addresses: I64) -> dict[int, bytes]:
+    """The links of these rows, by their indexes. Address 0 has none, nor has a row that was collected."""
+    numbers = addresses >> POSITION_BITS
+    entries = await engine.log.get(distinct(numbers[addresses != 0]).tolist())
+    if not (linking := [number for number, segment in entries.items() if segment.has_links]):
+        return {}
+    at = np.flatnonzero(np.isin(numbers, linking))
+    apart = (await engine.segments.take(addresses[at], {APART: pa.binary()}))[APART]
+    return {int(at[index]): link for index, link in links.among(apart).items()}
 
 
-async def branch(engine: Engine) -> Ref | None:
-    return ref_in((await directory.read(engine, [ABSORBED])).entries[ABSORBED])
+async def left(engine: Engine, addresses: I64, at_head: str | None = None) -> dict[int, bytes]:
+    """Those of `links_at` that are not absorbed."""
+    linked = await links_at(engine, addresses)
+    rows = await find(engine, list(linked.values()), at_head)
+    return {at: link for (at, link), row in zip(linked.items(), rows, strict=True) if not row}
 
 
-async def find(engine: Engine, wanted: Sequence[bytes]) -> I64:
-    """The address of the row that has each link's bytes, or 0."""
-    if not (wanted and (ref := await branch(engine))):
+async def unread_among(engine: Engine, addresses: I64, with_absorbed: bool = False) -> pa.Table:
+    """The "address" and "unread" of those of these rows whose payloads only their sources have."""
+    unread = await _unread(engine, addresses, await left(engine, addresses, "" if with_absorbed else None))
+    return pa.table({"address": addresses, "unread": unread}).drop_null()
+
+
+async def head(engine: Engine) -> str:
+    """That of the hidden branch, or empty text if nothing was ever absorbed."""
+    ref = ref_in((await directory.read(engine, [ABSORBED])).entries[ABSORBED])
+    return ref.head if ref else ""
+
+
+async def find(engine: Engine, wanted: Sequence[bytes], at_head: str | None = None) -> I64:
+    """The address of the row that says where each link's bytes are, or 0."""
+    if not (wanted and (commit := await head(engine) if at_head is None else at_head)):
         return np.zeros(len(wanted), np.int64)
-    version = await engine.commits.version(ref.head)
     ids = pa.array(map(links.absorbed_id, wanted), pa.string()).dictionary_encode()
     claims = claim_ids(engine.store.secret, ids.dictionary)
-    rows = await lookup.find_rows(version, await lookup.probe(engine, version, claims), len(claims.keys))
-    if rows.any() and not (await lookup.ids_at(engine, rows[rows != 0])).equals(
-        ids.dictionary.filter(rows != 0)
-    ):
-        raise Unavailable("the index led to the audio of another link")
-    found: I64 = rows[ids.indices.to_numpy()]
+    rows, _ = await look_up(engine, await engine.commits.version(commit), claims)
+    confirmed, present = np.zeros_like(rows), np.flatnonzero(rows)
+
+    async def confirm(at: I64) -> None:
+        with suppress(Lost):
+            if not (await lookup.ids_at(engine, rows[at])).equals(ids.dictionary.take(at)):
+                raise Unavailable("the index led to the audio of another link")
+            confirmed[at] = rows[at]
+
+    if len(present):
+        await confirm(present)
+        if not confirmed.any():
+            await map_limited(confirm, [present[at] for _, at in grouped(rows[present] >> POSITION_BITS)])
+    found: I64 = confirmed[ids.indices.to_numpy()]
     return found
+
+
+async def look_up(engine: Engine, hidden: Version, claims: Claims) -> tuple[I64, I64]:
+    """The rows with these ids, and the segments of the branch that were lost before the index read them."""
+    if not hidden.manifest.last:
+        return np.zeros(len(claims.keys), np.int64), NO_SEGMENTS
+    matches = await engine.index.probe(claims, hidden.manifest.last)
+    rows = await lookup.find_rows(hidden, matches._replace(lacking=NO_SEGMENTS), len(claims.keys))
+    lacking = matches.lacking
+    return rows, lacking[await hidden.are_live(lacking)] if len(lacking) else lacking
+
+
+async def are_lost(engine: Engine, rows: I64, unreadable: _Unreadable) -> Mask:
+    """Which of these rows of the hidden branch lie in an object that is `unreadable`, or have audio in one."""
+    numbers = rows >> POSITION_BITS
+    entries = await engine.segments.entries(distinct(numbers[rows != 0]).tolist())
+    lost = await unreadable(engine.objects, {each.object for each in entries.values()})
+    found: Mask = np.isin(numbers, [number for number, each in entries.items() if each.object in lost])
+    aparts = (await engine.segments.take(rows * ~found, {APART: pa.binary()}))[APART].to_pylist()
+    parts = [{name.hex() for _, name, *_ in payloads.places(each)} if each else set() for each in aparts]
+    lost = await unreadable(engine.objects, set[str]().union(*parts))
+    return found | np.array([not each.isdisjoint(lost) for each in parts], bool)
+
+
+async def _unreadable(objects: Objects, names: Collection[str]) -> dict[str, Copies]:
+    """Unlike `secure` it writes nothing, which a reader may not."""
+    found = await verify_copies(objects, sorted(names)) if names else {}
+    return {name: copies for name, copies in found.items() if not copies.is_readable}
 
 
 async def _unread(engine: Engine, addresses: I64, linked: Mapping[int, bytes]) -> pa.Array:

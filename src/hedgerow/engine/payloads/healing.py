@@ -52,13 +52,15 @@ async def rebuild(engine: Engine, part: Unsound, held: Mapping[bytes, Held]) -> 
     await _rebuild(engine, part.entry, [part.keys[at] for at in positions], offsets, held)
 
 
-async def vouch_for_rows(engine: Engine, target: Version, offer: Offer, *, is_new: bool) -> None:
+async def vouch_for_rows(engine: Engine, target: Version | None, offer: Offer, *, is_new: bool) -> None:
     """Refuse if a row has the payload that is offered for it, and that is lost and cannot be made again.
 
     If some of the audio `is_new` to the index, it may be that of a lost part, which other branches and pins name.
     """
     offered, claims = list(offer.keys.values()), offer.claims.take(np.array(list(offer.keys), np.int64))
-    rows = (await lookup.find(target, await lookup.probe_live(engine, claims, target), len(offered))).rows
+    rows = np.zeros(len(offered), np.int64)
+    if target:
+        rows = (await lookup.find(target, await lookup.probe_live(engine, claims, target), len(offered))).rows
     known, present = {held.number for held in offer.held.values()}, np.flatnonzero(rows)
     named: dict[str, str] = {}
     same: list[bytes] = []

@@ -105,17 +105,17 @@ class Rows:
             raise InvalidInput(f"a write may have {limits.MAX_WRITE_BYTES:,} bytes")
         self._chunks = {key: self._chunks_of(key) for key in self._keys.values()}
 
-    async def placed(self, attempt: Attempt, target: Version) -> pa.Table:
+    async def placed(self, attempt: Attempt, target: Version | None) -> pa.Table:
         """The rows as they are stored. They may be published in this attempt's epoch, and in no other.
 
-        Their audio is then safe, both where they name it and where the target's rows with the same audio do.
+        Their audio is then safe, both where they name it and where any target's rows with the same audio do.
         """
         await require_places(attempt.engine.refs, self._places)
         stored = await self._stored(attempt, target) if self._keys else {}
         column = payloads.spread(stored | self._links, len(self._table))
         return self._table.add_column(self._table.column_names.index("payload") + 1, APART, column)
 
-    async def _stored(self, attempt: Attempt, target: Version) -> dict[int, bytes]:
+    async def _stored(self, attempt: Attempt, target: Version | None) -> dict[int, bytes]:
         engine, token = attempt.engine, attempt.intent.permit.token
         wanted = dict.fromkeys(chunk for chunks in self._chunks.values() for chunk in chunks)
         held, unsound, log_end = await parts.find(engine, wanted, self._sent_after)

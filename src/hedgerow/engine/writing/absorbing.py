@@ -4,8 +4,9 @@ So they are collected, repaired, checked and backed up as any audio is, and no c
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
+import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.access import Permit
@@ -13,14 +14,20 @@ from hedgerow.api.limits import ABSORBED
 from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.drafting.rows import arrays, gain_rows
 from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.intake import take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perform
 from hedgerow.engine.payloads import uploads
 from hedgerow.engine.writing import writes
-from hedgerow.errors import InvalidInput
-from hedgerow.format import keyed_rows, links, payloads
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.format import keyed_rows, links, payloads, segment
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, grouped
 from hedgerow.format.payloads import APART
+from hedgerow.storage.copies import Copies
+from hedgerow.storage.objects import Objects
+from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
 
 
@@ -41,10 +48,39 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
         if attempt.is_guess:
             raise Unread
         draft = await writes.begin_import(attempt, ABSORBED, intake)
-        placed = intake._replace(table=await rows.placed(attempt, draft.target))
-        return await writes.import_rows(attempt, ABSORBED, placed)
+        placed = await rows.placed(attempt, None)  # First, since it may make a lost part again.
+        wanted = await _make_room(draft, intake.claims)
+        for part in await offload(placed.nbytes, segment.cut, placed.take(wanted)) if len(wanted) else ():
+            given, claims = placed.take(wanted[part]), intake.claims.take(wanted[part])
+            await draft.keep(await draft.stage(None, given.column_names, arrays(given), claims))
+            gain_rows(draft, given.schema, len(given))
+            draft.counts.added += len(given)
+        return await draft.land("the storing of linked audio")
 
-    for work in [write] if await absorbed.branch(engine) else [create, write]:
+    for work in [write] if await absorbed.head(engine) else [create, write]:
         intent = Intent(Permit(token, ABSORBED, "allowed"), f"absorb-{os.urandom(16).hex()}", b"")
         if isinstance(outcome := await perform(engine, intent, [ABSORBED], work), Failure):
             raise outcome.exception()
+
+
+async def _make_room(draft: Draft, claims: Claims) -> I64:
+    """The indexes of the links that have no sound row. Their lost rows go, with no revision: nothing merges here."""
+    engine, gone = draft.engine, dict[str, Copies]()
+
+    async def lost_for_good(objects: Objects, names: Collection[str]) -> dict[str, Copies]:
+        gone.update(await secure(objects, names))
+        if any(copies.state == "unknown" for copies in gone.values()):
+            raise Unavailable("the stored copy of some linked audio cannot be reached")
+        return gone
+
+    rows, unindexed = await absorbed.look_up(engine, draft.target, claims)
+    lost = rows[is_lost := await absorbed.are_lost(engine, rows, lost_for_good)]
+    positions = {number: lost[at] & POSITION_MASK for number, at in grouped(lost >> POSITION_BITS)}
+    for number, entry in (await engine.segments.entries([*positions, *unindexed.tolist()])).items():
+        # Of a segment that is only damaged, the other rows may still be read.
+        if number not in positions or (entry.object in gone and not gone[entry.object].damaged):
+            positions[number] = np.flatnonzero(await draft.target.held(number, entry.size))
+        draft.release(number, entry, positions[number])
+        draft.counts.removed += len(positions[number])
+        draft.lost["payload"] += len(positions[number])
+    return np.flatnonzero(is_lost | (rows == 0))

@@ -3,9 +3,11 @@
 import pyarrow as pa
 
 from hedgerow.backup import cut, filling, passes, protocol
-from hedgerow.collect import holds
+from hedgerow.collect import holds, linked, logparts
 from hedgerow.engine.core import Engine
+from hedgerow.engine.links import absorbed
 from hedgerow.service.registry import handler
+from hedgerow.util.tasks import map_limited
 
 
 @handler
@@ -21,6 +23,16 @@ async def read_objects(engine: Engine, request: protocol.ReadObjects) -> pa.Tabl
 @handler
 async def hold_objects(engine: Engine, request: protocol.HoldObjects) -> None:
     await holds.renew(engine.refs, request.hold, request.epoch)
+
+
+@handler
+async def count_unread(engine: Engine, request: protocol.CountUnread) -> list[int | None]:
+    rows, last = await linked.first_rows(engine, logparts.chosen(engine, request.segments))
+
+    async def count(number: int) -> int | None:
+        return len(await absorbed.left(engine, rows[number], request.absorbed)) if number in rows else None
+
+    return await map_limited(count, [number for number in request.segments if number <= last])
 
 
 @handler

@@ -6,17 +6,23 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.access import Permit
+from hedgerow.collect import keys, linked, logparts
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.links import absorbed, places
 from hedgerow.engine.reading import reads
 from hedgerow.engine.writing import absorbing
 from hedgerow.errors import InvalidInput
-from hedgerow.format.claims import POSITION_BITS
-from hedgerow.format.links import LINK, Link
+from hedgerow.format import records
+from hedgerow.format.claims import POSITION_BITS, claim_ids
+from hedgerow.format.links import Link
 from hedgerow.format.segment import MAX_ROWS
 from hedgerow.service import links
 from hedgerow.service.handlers.reading import column_of, version_at
 from hedgerow.service.registry import handler
+from hedgerow.storage import securing
+
+_ENTRIES_A_LISTING = 1 << 16
 
 
 @handler
@@ -34,8 +40,8 @@ async def find_linked(engine: Engine, request: links.FindLinked) -> tuple[int, p
     version = await version_at(engine, request.commit)
     pieces = await reads.pieces(engine, version, request.start, request.start + limits.MAX_READ_ROWS)
     entries = await engine.segments.entries([piece.segment for piece in pieces])
-    linked = [piece for piece in pieces if entries[piece.segment].has_links]
-    starts, stops = await reads.ranges_of(version, linked) if linked else np.zeros((2, 0), np.int64)
+    chosen = [piece for piece in pieces if entries[piece.segment].has_links]
+    starts, stops = await reads.ranges_of(version, chosen) if chosen else np.zeros((2, 0), np.int64)
     rest = request.start + sum(piece.stop - piece.start for piece in pieces)
     return rest, pa.table({"start": starts, "stop": stops})
 
@@ -48,13 +54,42 @@ async def list_unread(engine: Engine, request: links.ListUnread, data: pa.Table)
         0 < numbers.min() <= numbers.max() <= version.manifest.last and (await version.holds(addresses)).all()
     ):
         raise InvalidInput("the addresses are not those of the commit's rows")
-    return pa.table({LINK: await absorbed.unread_among(engine, addresses)})
+    return await absorbed.unread_among(engine, addresses, request.with_absorbed)
+
+
+@handler
+async def list_unread_ids(engine: Engine, request: links.ListUnreadIds, data: pa.Table) -> pa.Table:
+    claims = claim_ids(engine.store.secret, (await _whole(data, "id", pa.string())).unique())
+    if request.commit:
+        version = await version_at(engine, request.commit)
+        rows = await lookup.find_rows(
+            version, await lookup.probe_live(engine, claims, version), len(claims.keys)
+        )
+    else:
+        end, _ = await keys.load(engine.refs, records.LOG_END, 0)
+        rows = (await engine.index.probe(claims, end)).spread().addresses if end else np.zeros(0, np.int64)
+    return await absorbed.unread_among(engine, rows)
+
+
+@handler
+async def list_all_unread(engine: Engine, request: links.ListAllUnread) -> tuple[int, pa.Table]:
+    end, _ = await keys.load(engine.refs, records.LOG_END, 0)
+    entries = logparts.entries(engine, request.after + 1, min(end, request.after + _ENTRIES_A_LISTING))
+    rows, last = await linked.first_rows(engine, entries)
+    addresses = np.concatenate([np.zeros(0, np.int64), *rows.values()])
+    return last, await absorbed.unread_among(engine, addresses, request.with_absorbed)
 
 
 @handler
 async def absorb(engine: Engine, permit: Permit, request: links.Absorb, data: pa.Table) -> None:
     wanted = [Link.decode(each).encode() for each in (await _whole(data, "link", pa.binary())).to_pylist()]
     await absorbing.absorb(engine, permit.token, wanted, await _whole(data, "payload", pa.binary()))
+
+
+@handler
+async def secure(engine: Engine, request: links.Secure, data: pa.Table) -> pa.Table:
+    rows = await absorbed.find(engine, (await _whole(data, "link", pa.binary())).to_pylist())
+    return pa.table({"is_safe": (rows != 0) & ~await absorbed.are_lost(engine, rows, securing.secure)})
 
 
 async def _whole(data: pa.Table, name: str, type: pa.DataType) -> pa.Array:

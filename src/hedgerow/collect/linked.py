@@ -1,0 +1,43 @@
+"""The linked rows of all commits, found from the log and not from the refs.
+
+A row that any commit shows was shown by the one that wrote its segment, which the op record names.
+"""
+
+from collections.abc import AsyncIterator
+
+import numpy as np
+
+from hedgerow.collect import keys
+from hedgerow.collect.sweep import Swept
+from hedgerow.engine.core import Engine
+from hedgerow.format import records
+from hedgerow.format.claims import I64
+from hedgerow.format.published import commit_in, read_op
+from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
+from hedgerow.storage.objects import epoch_of
+from hedgerow.util.tasks import map_limited
+
+SEGMENTS_AT_ONCE = 256
+
+
+async def first_rows(
+    engine: Engine, entries: AsyncIterator[tuple[int, Segment | None]]
+) -> tuple[dict[int, I64], int]:
+    """The shown addresses of the first few segments that have links, and the last number that it looked at."""
+    swept, _ = await keys.load(engine.refs, keys.SWEPT, Swept())  # Before the entries, which a sweep erases.
+    linked, number, rows = dict[int, Segment](), 0, 0
+    async for number, segment in entries:
+        if segment and segment.has_links:
+            linked[number] = segment
+            if (rows := rows + segment.size) >= MAX_ROWS or len(linked) == SEGMENTS_AT_ONCE:
+                break
+
+    async def shown(number: int) -> I64:
+        addresses = addresses_of(number, segment := linked[number])
+        (record,) = await engine.read_settled([records.OP + (await engine.segments.header(segment)).op_id])
+        if record and number in read_op(record)[1] and (commit := commit_in(record)):
+            return addresses[await (await engine.commits.version(commit)).holds(addresses)]
+        has_lost_its_record = epoch_of(segment.object) <= swept.epoch
+        return addresses if has_lost_its_record else np.zeros(0, np.int64)
+
+    return dict(zip(linked, await map_limited(shown, linked), strict=True)), number

@@ -1,0 +1,123 @@
+"""Audio that the store has had, or has called absorbed, outlasts its source."""
+
+import shutil
+
+import pytest
+from corpora import jsonl
+from linked import CLIPS, Linked, clips
+
+import hedgerow
+from hedgerow import HedgerowError
+
+pytestmark = pytest.mark.filterwarnings("ignore:the backup lacks")
+
+
+@pytest.fixture
+def lab(tmp_path, n):
+    return Linked((str(tmp_path / "store"), None), tmp_path, n)
+
+
+def objects(folder):
+    return {path.relative_to(folder) for path in folder.glob("objects/*/*") if len(path.name) >= 32}
+
+
+def losses(lab, tmp_path):
+    """Absorbs the trunk, and then turns to a copy of the store for each object of that, which it has lost."""
+    before = objects(tmp_path / "store")
+    lab.run("link", "absorb", lab.n.main)
+    added = sorted(objects(tmp_path / "store") - before)
+    assert len(added) >= 3
+    for number, (name, has_index) in enumerate((name, each) for name in added for each in (True, False)):
+        shutil.copytree(tmp_path / "store", copy := tmp_path / f"store-{number}")
+        (copy / name).unlink()
+        if not has_index:
+            shutil.rmtree(copy / "index", ignore_errors=True)
+        lab.address, lab.store = (str(copy), None), hedgerow.connect(copy, timeout=20)
+        yield copy
+        shutil.rmtree(copy, ignore_errors=True)
+
+
+def without_source(lab, *refs):
+    lab.folder.rename(away := lab.folder.with_name("away"))
+    assert [clips(lab.at(ref).scan()) for ref in refs] == [CLIPS] * len(refs)
+    away.rename(lab.folder)
+
+
+def rename(lab, old, new):
+    (lab.folder / old).rename(lab.folder / new)
+    lines = ({"id": name, "path": f"{new}/{name}.wav", "text": "hi"} for name in CLIPS)
+    (lab.folder / "all.jsonl").write_text(jsonl(*lines))
+
+
+def test_whichever_object_is_lost_the_source_serves_and_is_absorbed_again(lab, tmp_path, n):
+    lab.load()
+    lab.store.pin(n.main, n.pin)
+    for copy in losses(lab, tmp_path):
+        assert clips(lab.at("pin").scan()) == CLIPS
+        lab.load("later")
+        assert "Absorbed 0" not in lab.run("link", "absorb", n.later)
+        assert "Absorbed 0" in lab.run("link", "absorb", n.later)
+        without_source(lab, "pin", "later")
+        assert lab.store.backup(backup := copy / "backup").linked == 0
+        lab.store = hedgerow.connect(backup)
+        without_source(lab, "pin")
+
+
+def test_a_merge_of_some_stored_clips_mends_their_lost_copy(lab, tmp_path, n):
+    lab.load()
+    rows = lab.at().get(["large"])
+    for _ in losses(lab, tmp_path):
+        lab.store.create_branch(n.mend).import_rows(rows.drop_columns("import/duration"))
+        lab.store.merge(n.mend, n.main)
+        lab.folder.rename(away := lab.folder.with_name("away"))
+        assert lab.at().get(["large"]) == rows
+        away.rename(lab.folder)
+
+
+def test_a_lost_copy_harms_a_backup_only_through_a_ref_that_links_to_it(lab, tmp_path, n):
+    lab.load()
+    for copy in losses(lab, tmp_path):
+        with pytest.raises(HedgerowError) as refusal:
+            lab.store.backup(copy / "harmed")
+        assert "/absorbed/" not in str(refusal.value)
+        lab.store.delete_branch(n.main, force=True)
+        assert lab.store.backup(copy / "backup").lost == 1
+
+
+@pytest.mark.parametrize("is_absorbed", [False, True])
+@pytest.mark.parametrize("way", ["import", "merge", "fork"])
+def test_a_restored_row_keeps_the_audio_that_was_stored(lab, n, way, is_absorbed):
+    lab.load(link=is_absorbed)
+    lab.run("link", "absorb", n.main)
+    rename(lab, "wavs", "moved")
+    if way == "merge":
+        lab.load("team")
+        lab.store.branch(n.team).remove(list(CLIPS))
+        lab.store.merge(n.team, n.main, prefer="source")
+        lab.store.branch(n.main).import_rows({"id": list(CLIPS)}, restore=True)
+    else:
+        lab.store.branch(n.main).remove(list(CLIPS))
+        lab.store.create_branch(n.fork, n.main)
+        lab.load("main" if way == "import" else "fork", restore=True)
+        lab.store.merge(n.fork, n.main)
+    without_source(lab, "main")
+
+
+def test_a_stored_copy_mends_every_link_that_its_row_had(lab, n):
+    lab.load()
+    lab.store.pin(n.main, n.first)
+    rename(lab, "wavs", "second")
+    lab.load(replace=True)
+    lab.store.pin(n.main, n.second)
+    rename(lab, "second", "third")
+    lab.load(link=False, replace=True)
+    without_source(lab, "first", "second", "main")
+
+
+def test_a_first_copy_absorbs_the_receivers_links(lab, tmp_path, n):
+    lab.load()
+    sender = hedgerow.connect(tmp_path / "sender")
+    sender.create_branch("main").import_rows({"id": list(CLIPS), "payload": list(CLIPS.values())})
+    sender.pin("main", "v1")
+    sender.copy("v1", lab.store)
+    without_source(lab, "main")
