@@ -21,12 +21,17 @@ def objects(folder):
     return {path.relative_to(folder) for path in folder.glob("objects/*/*") if len(path.name) >= 32}
 
 
-def losses(lab, tmp_path):
+def losses(lab, tmp_path, of_commits=False):
     """Absorbs the trunk, and then turns to a copy of the store for each object of that, which it has lost."""
     before = objects(tmp_path / "store")
     lab.run("link", "absorb", lab.n.main)
     added = sorted(objects(tmp_path / "store") - before)
-    assert len(added) >= 3
+    added = [
+        it
+        for it in added
+        if (tmp_path / "store" / it).read_bytes().startswith(b"hedgerow segment") != of_commits
+    ]
+    assert len(added) >= 2
     for number, (name, has_index) in enumerate((name, each) for name in added for each in (True, False)):
         shutil.copytree(tmp_path / "store", copy := tmp_path / f"store-{number}")
         (copy / name).unlink()
@@ -58,9 +63,22 @@ def test_whichever_object_is_lost_the_source_serves_and_is_absorbed_again(lab, t
         assert "Absorbed 0" not in lab.run("link", "absorb", n.later)
         assert "Absorbed 0" in lab.run("link", "absorb", n.later)
         without_source(lab, "pin", "later")
-        assert lab.store.backup(backup := copy / "backup").linked == 0
-        lab.store = hedgerow.connect(backup)
+        assert lab.store.backup(copy / "backup").linked == 0
+        lab.store = hedgerow.connect(copy / "backup")
         without_source(lab, "pin")
+
+
+def test_the_source_serves_too_if_a_commit_of_the_hidden_branch_is_lost(lab, tmp_path):
+    lab.load()
+    for _ in losses(lab, tmp_path, of_commits=True):
+        assert clips(lab.at().scan()) == CLIPS
+
+
+@pytest.mark.xfail(strict=True, reason="nothing can be absorbed once the hidden branch has lost its head")
+def test_and_is_absorbed_again(lab, tmp_path, n):
+    lab.load()
+    for _ in losses(lab, tmp_path, of_commits=True):
+        lab.run("link", "absorb", n.main, "--timeout", 3)
 
 
 def test_a_merge_of_some_stored_clips_mends_their_lost_copy(lab, tmp_path, n):

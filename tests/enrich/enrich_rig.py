@@ -114,8 +114,8 @@ def dies_on_seven(rows):
     return double(rows)
 
 
-def dies_below_twelve(rows):
-    if min(rows["x"].to_pylist()) < 12:
+def dies_below_five(rows):
+    if min(rows["x"].to_pylist()) < 5:
         os.kill(os.getpid(), signal.SIGKILL)
     return double(rows)
 

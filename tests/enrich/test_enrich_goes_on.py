@@ -11,6 +11,12 @@ from hedgerow import EnrichmentFailed, NotFound
 from hedgerow.enrich.protocol import Sync
 
 SOUND = {131, 197, 263}
+IMPATIENT = """
+import importlib, hedgerow.cli
+command = importlib.import_module("hedgerow.cli.enrich")
+command._DEATHS_BESIDES, command._DEATHS_UNTIL_DOUBTED = 0, 3
+hedgerow.cli.main()
+"""
 
 
 def picky(rows):
@@ -82,9 +88,10 @@ def test_a_successor_with_the_same_token_waits_for_no_lease(token, inherits):
 @pytest.mark.parametrize("address", ["folder"], indirect=True)
 def test_the_command_gets_through_a_stretch_of_deadly_samples(store, address, n, tmp_path):
     """They take more deaths in a row than the command allows a `fn` that is not known to work."""
-    load(store, n.main, 16, -2)
-    arguments = f"enrich {n.main} --producer p --keys y --fn enrich_rig:dies_below_twelve".split()
-    command = [sys.executable, "-m", "hedgerow", *arguments]
+    load(store, n.main, 7)
+    arguments = f"enrich {n.main} --producer p --keys y --fn enrich_rig:dies_below_five".split()
+    store.branch(n.main).attach("p", {"id": ids(1, 6), "y": [12]})
+    command = [sys.executable, "-c", IMPATIENT, *arguments]
     done = subprocess.run(command, env=environment(address, tmp_path), capture_output=True, text=True)
-    assert "fn failed on 14 of the samples" in done.stderr
-    assert sorted(missing(store, n.main)) == sorted(ids(14, -2))
+    assert "fn failed on 5 of the samples" in done.stderr
+    assert missing(store, n.main) == ids(5)

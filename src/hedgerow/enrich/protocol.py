@@ -55,7 +55,7 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
     may_be_stale: bool = False
     """Whether it takes a search to rule out stale values of the job's keys."""
     known_inputs: tuple[str, ...] = ()
-    """Each "producer/key" that the job's producer was ever given, on any branch."""
+    """If so, each "producer/key" that the job's producer was ever given."""
 
     def covers(self, other: "Scope", job: Job) -> bool:
         """Whether all that the job wants of `other` is here too."""

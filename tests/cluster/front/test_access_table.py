@@ -140,6 +140,12 @@ CHANGES = {
         STORE_WRITERS,
         STORE_WRITERS,
     ),
+    "a securing of links": (
+        lambda t: links.Secure(),
+        pa.table({"link": [b"x"]}),
+        STORE_WRITERS,
+        STORE_WRITERS,
+    ),
     "a branch": (lambda t: op(messages.CreateRef, "branch", t.name + "/x", t.name), None, WRITERS, WRITERS),
     "a pin": (lambda t: op(messages.CreateRef, "pin", t.name + "/x", t.name), None, WRITERS, WRITERS),
     "a branch without ids": (

@@ -97,7 +97,9 @@ async def find(engine: Engine, wanted: Sequence[bytes], at_head: str | None = No
         return np.zeros(len(wanted), np.int64)
     ids = pa.array(map(links.absorbed_id, wanted), pa.string()).dictionary_encode()
     claims = claim_ids(engine.store.secret, ids.dictionary)
-    rows, _ = await look_up(engine, await engine.commits.version(commit), claims)
+    rows = np.zeros(len(claims.keys), np.int64)
+    with suppress(Lost):
+        rows, _ = await look_up(engine, await engine.commits.version(commit), claims)
     confirmed, present = np.zeros_like(rows), np.flatnonzero(rows)
 
     async def confirm(at: I64) -> None:
@@ -133,7 +135,8 @@ async def are_lost(engine: Engine, rows: I64, unreadable: _Unreadable) -> Mask:
     aparts = (await engine.segments.take(rows * ~found, {APART: pa.binary()}))[APART].to_pylist()
     parts = [{name.hex() for _, name, *_ in payloads.places(each)} if each else set() for each in aparts]
     lost = await unreadable(engine.objects, set[str]().union(*parts))
-    return found | np.array([not each.isdisjoint(lost) for each in parts], bool)
+    found |= np.array([not each.isdisjoint(lost) for each in parts], bool)
+    return found
 
 
 async def _unreadable(objects: Objects, names: Collection[str]) -> dict[str, Copies]:

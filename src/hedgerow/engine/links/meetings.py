@@ -52,7 +52,7 @@ async def keep_bytes(
         (index, given[index]) for index in np.intersect1d(met, taken).tolist() if index in given
     }
     if table is not None:
-        needy -= await _absorb_from(attempt, table, [(it[0], *it) for it in needy if it[0] not in given])
+        needy -= await _absorb_from(attempt, table, [(i, i, link) for i, link in needy if i not in given])
     pairs = enumerate(zip(at.tolist(), rows.tolist(), strict=True))
     needy = await _try_each(attempt, needy, [pair for index, pair in pairs if index not in stored])
     if needy and (twins := await _absorbed_twins(engine, linked | given.items())):

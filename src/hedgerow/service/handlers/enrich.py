@@ -56,7 +56,7 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
         gaps,
         version.manifest.removals,
         may_be_stale,
-        tuple(record.inputs),
+        tuple(record.inputs) if may_be_stale else (),
     )
 
 
