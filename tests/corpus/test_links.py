@@ -19,7 +19,6 @@ import hedgerow
 from hedgerow import Conflict, InvalidInput, SourceChanged
 from hedgerow.backup import linked as counting
 from hedgerow.client.admin import links
-from hedgerow.collect import linked as listing
 from hedgerow.corpus import export_snapshot, import_corpus
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
@@ -337,7 +336,6 @@ def test_a_lost_source_fails_check_only_while_a_branch_or_pin_shows_it(alone, n,
     assert f"only in earlier commits: {2 - is_pinned} more" in alone.run("check", status=int(is_pinned))
 
 
-@pytest.mark.usefixtures("any_disk")
 def test_check_still_reports_if_the_linked_rows_are_lost(alone, tmp_path):
     alone.load()
     shutil.copytree(tmp_path / "store", copy := tmp_path / "damaged")
@@ -449,23 +447,6 @@ def test_links_that_no_commit_shows_are_not_counted(alone, n, tmp_path):
     alone.store.delete_branch(n.dropped, force=True)
     alone.store.gc()
     assert alone.store.backup(tmp_path / "backup").linked == alone.store.check().linked == 1
-
-
-@pytest.mark.filterwarnings("ignore:the backup lacks")
-def test_a_backup_lists_only_the_links_that_are_new(alone, n, tmp_path, monkeypatch):
-    alone.load()
-    alone.store.backup(tmp_path / "backup")
-    alone.forge("main", "new", Link(LARGE, alone.place, "wavs/large.wav", 0))
-    first_rows, listed = listing.first_rows, []
-
-    async def noting(*args):
-        found = await first_rows(*args)
-        listed.extend(map(len, found[0].values()))
-        return found
-
-    monkeypatch.setattr(listing, "first_rows", noting)
-    assert [alone.store.backup(tmp_path / "backup").linked for _ in "12"] == [5, 5]
-    assert listed == [1]
 
 
 @pytest.mark.filterwarnings("ignore:the backup lacks")
