@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import shutil
+from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow as pa
@@ -155,6 +156,11 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
     def fail(*_):
         raise error
 
+    @contextmanager
+    def fails_afterwards(_):
+        yield
+        fail()
+
     def second_fails(path, to):
         named.extend([to] * path.name.endswith(".partial"))
         return fail() if named[1:] == [to] else rename(path, to)
@@ -162,7 +168,11 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
     with monkeypatch.context() as patch, pytest.raises(error):
         if step != "write":
             patch.setattr(
-                *((output, "_sync_all", fail) if step == "sync" else (Path, "rename", second_fails))
+                *(
+                    (output, "_synced_afterwards", fails_afterwards)
+                    if step == "sync"
+                    else (Path, "rename", second_fails)
+                )
             )
         export(clips, format, shard_bytes=1, on_progress=fail if step == "write" else None)
     assert not [*clips.out.iterdir(), *clips.out.parent.glob(".*")]

@@ -1,5 +1,7 @@
 """The child process that sends a silent worker's heartbeats."""
 
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -27,3 +29,14 @@ def test_it_repeats_a_heartbeat_that_is_larger_than_its_pipe(tmp_path):
     finally:
         heartbeat_proxy.withdraw("silent")
     assert [run.leased for run in runs] == [MAX_BATCH_ROWS]
+
+
+def test_a_path_object_in_the_module_path_does_no_harm(tmp_path):
+    program = f"""
+import hedgerow, pathlib, sys
+sys.path.append(pathlib.Path("lib"))
+store = hedgerow.connect({str(tmp_path)!r})
+store.create_branch("main").import_rows({{"id": ["a"]}})
+assert store.enrich("main", "p", ["y"], lambda rows: {{"id": rows["id"], "y": [1]}}).committed == 1
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)

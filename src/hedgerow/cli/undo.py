@@ -7,7 +7,7 @@ from typing import TextIO
 
 import click
 
-from hedgerow import Commit, InvalidInput, NotFound, Store
+from hedgerow import Branch, Commit, InvalidInput, NotFound, Store
 from hedgerow.cli.id_lists import with_ids
 from hedgerow.cli.options import Callback, json_option, message_option, op_id_option, store_option
 from hedgerow.cli.output import describe_counts, echo_result, exact
@@ -45,7 +45,7 @@ def remove(
         ids,
         ids_file,
         partial(_has_had, store, branch),
-        lambda chosen: store.branch(branch).remove(chosen or (), op_id, message=message),
+        lambda chosen: Branch(store, branch).remove(chosen or (), op_id, message=message),
     )
     _echo(f"Removed from {exact(branch)}", commit, as_json)
 
@@ -73,7 +73,7 @@ def detach(
         ids,
         ids_file,
         partial(_has_had, store, branch),
-        lambda chosen: store.branch(branch).detach(producer, keys or None, chosen, op_id, message=message),
+        lambda chosen: Branch(store, branch).detach(producer, keys or None, chosen, op_id, message=message),
     )
     _echo(f"Detached from {exact(branch)}", commit, as_json)
 

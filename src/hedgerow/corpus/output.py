@@ -77,8 +77,8 @@ class Output:
         self.claim()
         try:
             syncing.sync_folder(self.folder)
-            yield
-            _sync_all(self.folder.resolve())
+            with _synced_afterwards(self.folder.resolve()):
+                yield
             (self.folder / self._draft).stat()  # or else the folder is no longer this run's to move
         except BaseException:
             self._discard()
@@ -206,8 +206,12 @@ def _moved(folder: Path, aside: Path) -> Path:
     return folder
 
 
-def _sync_all(folder: Path) -> None:
+@contextmanager
+def _synced_afterwards(folder: Path) -> Iterator[None]:
     if syncing.syncs_whole(folder):
-        return syncing.sync_file_system(folder)
-    for path in folder.rglob("*"):
-        syncing.sync_folder(path)  # which serves for a file too
+        with syncing.synced_afterwards(folder):
+            yield
+    else:
+        yield
+        for path in folder.rglob("*"):
+            syncing.sync_folder(path)  # which serves for a file too

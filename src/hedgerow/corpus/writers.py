@@ -71,6 +71,11 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
             raise InvalidInput(
                 f"Parquet cannot hold the column {field.name!r}; choose others with --column: {error}"
             ) from None
+        if not _suits_datasets(field.type):
+            output.tally.report.notes.append(
+                f"Hugging Face's datasets cannot load the column {field.name!r}, which is {field.type}: "
+                "for it, choose others with --column"
+            )
     first = next(batches, pa.record_batch([pa.nulls(0, t) for t in schema.types], schema=schema))
     as_audio = output.has_audio()
     text = output.text_column if output.text_column != "text" else None
@@ -102,6 +107,16 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
                     writer.write_table(convert(pa.Table.from_batches(list(group))))
     except pa.ArrowNotImplementedError as error:
         raise InvalidInput(f"Parquet cannot hold a column; choose others with --column: {error}") from None
+
+
+def _suits_datasets(type: pa.DataType) -> bool:
+    if isinstance(type, pa.BaseExtensionType):
+        return bool(type.extension_name == "arrow.json" or type.extension_name.startswith("datasets."))
+    if pa.types.is_map(type) or pa.types.is_fixed_size_binary(type):
+        return False
+    if pa.types.is_decimal(type):
+        return bool(type.bit_width >= 128)
+    return all(_suits_datasets(type.field(at).type) for at in range(type.num_fields))
 
 
 def _write_webdataset(schema: pa.Schema, batches: Batches, output: Output) -> None:

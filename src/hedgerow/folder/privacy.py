@@ -19,7 +19,7 @@ def keep_private(copy: Path, source: Path | None) -> None:
         stat.S_IRWXG: {frozenset({who}) for who in first.admitted},
         stat.S_IRWXO: {frozenset()} if first.is_open else set(),
     }
-    guards = _doors(source) if source else []
+    guards = [*_doors(source), *_inner_doors(source)] if source else []
     shut_out = {who for guard in guards for who in guard.shut_out}
     denied = 0
     for bits, people in classes.items():
@@ -42,15 +42,15 @@ def keep_private(copy: Path, source: Path | None) -> None:
 
 
 class _Door:
-    """Who may enter one folder."""
+    """Who may enter one folder, or has another `right` to a file."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, right: int = stat.S_IXOTH) -> None:
         found = folder.stat()
-        self.is_open = bool(found.st_mode & stat.S_IXOTH)
+        self.is_open = bool(found.st_mode & right)
         self._owner = rights.USER, found.st_uid
         self.group = rights.GROUP, found.st_gid
         self._listed = rights.granted(folder)
-        self.admitted = {who for who, granted in self._listed.items() if granted & 1}
+        self.admitted = {who for who, granted in self._listed.items() if granted & right}
         self.shut_out = self._listed.keys() - self.admitted - {self._owner}
 
     def lets_in(self, person: _Person) -> bool:
@@ -63,6 +63,11 @@ class _Door:
     def ways_in(self, person: _Person) -> list[_Person]:
         """The least that the person must be as well, to enter."""
         return [person] if self.lets_in(person) else [person | {who} for who in self.admitted]
+
+
+def _inner_doors(store: Path) -> list[_Door]:
+    needed = {store / "objects": stat.S_IXOTH, store / "refs.sqlite": stat.S_IROTH}
+    return [_Door(path, right) for path, right in needed.items() if path.exists()]
 
 
 def _doors(folder: Path) -> list[_Door]:

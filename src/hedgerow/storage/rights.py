@@ -1,5 +1,6 @@
 """What a user makes inside a store gets the rights of what is around it, so that no umask shuts the others out."""
 
+import ctypes
 import os
 import stat
 import struct
@@ -12,6 +13,7 @@ _ACL, _ACL_HEADER, _ENTRY = "system.posix_acl_access", struct.pack("<I", 2), str
 """As in linux/posix_acl_xattr.h. An entry has a kind, rights and an id."""
 _OWNER, USER, _OWN_GROUP, GROUP, _MASK, _OTHERS = 1, 2, 4, 8, 16, 32
 _NOBODY = 0xFFFFFFFF
+_AT_FDCWD, _RENAME_NOREPLACE = -100, 1
 
 Who: TypeAlias = tuple[int, int]
 """A kind, and an id."""
@@ -19,14 +21,33 @@ Who: TypeAlias = tuple[int, int]
 
 def mkdir(path: Path, like: Path | None = None) -> None:
     """Make a folder, unless it is there, with the rights of `like`, or else of its parent."""
+    like = like or path.parent
+    with suppress(OSError):
+        model = like.stat()
+        is_shared = model.st_mode & (stat.S_IWGRP | stat.S_IWOTH) or model.st_uid != os.geteuid()
+        if is_shared and sys.platform == "linux" and not os.path.lexists(path):
+            _mkdir_with_rights(path, like)
     with suppress(FileExistsError):
         path.mkdir()
-        match_path(path, like or path.parent)
+        match_path(path, like)
+
+
+def _mkdir_with_rights(path: Path, like: Path) -> None:
+    """It has its rights before its name, so a kill shuts nobody out. NFS cannot do this, and then nothing is made."""
+    (draft := _draft_of(path)).mkdir()
+    match_path(draft, like)
+    # A plain rename would replace an empty folder that another process has just made, and relies on.
+    if ctypes.CDLL(None).renameat2(_AT_FDCWD, bytes(draft), _AT_FDCWD, bytes(path), _RENAME_NOREPLACE):
+        draft.rmdir()
+
+
+def _draft_of(path: Path) -> Path:
+    return path.with_name(f".{path.name}.{os.urandom(8).hex()}")
 
 
 def put_file(path: Path, content: bytes, like: Path) -> None:
     """Make or replace a file. It has its rights before it has its name, so a kill leaves none without."""
-    draft = path.with_name(f".{path.name}.{os.urandom(8).hex()}")
+    draft = _draft_of(path)
     try:
         with draft.open("xb") as file:
             match(file.fileno(), like)

@@ -3,7 +3,8 @@
 import ctypes
 import os
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -37,8 +38,17 @@ def syncs_whole(path: Path) -> bool:
 
 
 def sync_file_system(path: Path) -> None:
+    """It need not report a write that failed before the call, so read back what was written."""
+    with synced_afterwards(path):
+        pass
+
+
+@contextmanager
+def synced_afterwards(path: Path) -> Iterator[None]:
+    """Make what the block writes durable, or raise. Only a descriptor that is opened first hears of every error."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
+        yield
         if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     finally:

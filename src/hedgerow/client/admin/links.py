@@ -1,6 +1,5 @@
 """Naming places, and going through the links that commits show: to count, check or absorb them."""
 
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
@@ -29,6 +28,7 @@ from hedgerow.service.links import (
     NamePlace,
     Secure,
 )
+from hedgerow.util.paths import absolute
 
 _BATCH_BYTES = 24 << 20
 _BATCHES_AT_ONCE = 4
@@ -51,7 +51,7 @@ def places(session: Session) -> dict[str, str]:
 
 def add(session: Session, name: str, place: str) -> str:
     """Returns the place as it is kept."""
-    root = place.rstrip("/") if "://" in place or not place else os.path.abspath(place)
+    root = place.rstrip("/") if "://" in place or not place else absolute(place)
     known = session.call(ListPlaces()).get(name)
     session.call(NamePlace(name, root, known.revision if known else 0))
     return root

@@ -66,8 +66,10 @@ def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
     gone, custom = words_in([old for _, old in was]) - said, _fields(row.get("custom"))
     went = set[str]()
     for name, value in list(custom.items()):
-        others, field = words_in(value) - said, f"custom.{name}"
-        if others & gone or (others and any(field in each for each in doubts)):
+        field, words = f"custom.{name}", words_in({name: value})
+        is_named = words - said and any(field in each for each in doubts if not isinstance(each, _All))
+        is_doubted = words_in(_texts(value)) - said and any(field in each for each in doubts)
+        if words & gone or is_named or is_doubted:
             went.add(field)
             del custom[name]
     if went:
@@ -108,15 +110,29 @@ def _spells_only(alignment: str | None, text: object) -> bool:
 
 
 def words_in(value: object) -> set[str]:
+    """Those of an object's keys too, and the digits of numbers, which have lost any zeros in front."""
     if isinstance(value, dict | list):
-        return set[str]().union(*map(words_in, value.values() if isinstance(value, dict) else value))
-    return set(_WORD.findall(value.casefold())) if isinstance(value, str) else set()
+        return set[str]().union(
+            *map(words_in, [*value, *value.values()] if isinstance(value, dict) else value)
+        )
+    if type(value) in (int, float):
+        value = str(value).removesuffix(".0")
+    words = _WORD.findall(value.casefold()) if isinstance(value, str) else []
+    return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
+
+
+def _texts(value: object) -> list[str]:
+    if isinstance(value, dict | list):
+        return [
+            text for each in (value.values() if isinstance(value, dict) else value) for text in _texts(each)
+        ]
+    return [value] if isinstance(value, str) else []
 
 
 def without_words(custom: str | None, words: set[str]) -> str | None:
     """A JSON object, less the fields that have any of these words."""
     fields = _fields(custom)
-    kept = {name: value for name, value in fields.items() if words.isdisjoint(words_in(value))}
+    kept = {name: value for name, value in fields.items() if words.isdisjoint(words_in({name: value}))}
     return custom if len(kept) == len(fields) else _as_json(kept)
 
 
