@@ -8,6 +8,6 @@
 
 **Cause.** `keep_private` asks only who may enter the source's folder and those above it. It does not look at `refs.sqlite` or `objects/`.
 
-**Script.** `scripts/backup_opens_a_store_whose_files_are_private.py`.
+**Fix.** The copy is also closed to whoever may not enter `objects/` or read `refs.sqlite`.
 
-**Open.**
+**Test.** `test_a_backup_is_as_private_as_the_files_of_its_store` in `tests/storage/test_rights.py`. [The script](scripts/backup_opens_a_store_whose_files_are_private.py) first showed it.

@@ -8,4 +8,6 @@
 
 **Cause.** `heartbeat_proxy._Parent.tell` joins all of `sys.path` for its child's `PYTHONPATH`.
 
-**Open.** [The script](scripts/enrich_crashes_on_a_path_object_in_the_module_path.py) shows it.
+**Fix.** The entries are made text.
+
+**Test.** `test_a_path_object_in_the_module_path_does_no_harm` in `tests/enrich/test_heartbeat_proxy.py`. [The script](scripts/enrich_crashes_on_a_path_object_in_the_module_path.py) first showed it.

@@ -8,6 +8,6 @@
 
 **Cause.** `rights.mkdir` makes the folder under its name, and only then gives it its rights. Nothing mends one that exists. Files get their rights before their names.
 
-**Script.** `scripts/killed_teammate_stops_a_folder_for_everyone_else.py`.
+**Fix.** In a shared store, a folder is made under a hidden name, given its rights, and renamed without replacing. NFS has no such rename, so the window stays there.
 
-**Open.**
+**Test.** `test_a_teams_folder_has_its_rights_before_its_name` in `tests/storage/test_rights.py`. [The script](scripts/killed_teammate_stops_a_folder_for_everyone_else.py) first showed it.

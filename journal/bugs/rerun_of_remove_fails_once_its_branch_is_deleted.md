@@ -8,4 +8,6 @@
 
 **Cause.** `cli/undo.py` calls `store.branch(name)`, which looks the branch up before the op id is sent.
 
-**Open.** [The script](scripts/rerun_of_remove_fails_once_its_branch_is_deleted.py) shows it.
+**Fix.** The commands send the op id without looking.
+
+**Test.** `tests/cli/test_cli_reruns.py`. [The script](scripts/rerun_of_remove_fails_once_its_branch_is_deleted.py) first showed it.

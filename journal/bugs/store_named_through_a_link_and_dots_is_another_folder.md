@@ -9,4 +9,6 @@ Hedgerow finds a store there, but then makes and uses a new one, `./store`, with
 
 **Cause.** `client/store.py` uses `os.path.abspath`, which drops `..` without following links. The command line's `is_store` asks the system. A backup's folder is named in the same way.
 
-**Open.** [The script](scripts/store_named_through_a_link_and_dots_is_another_folder.py) shows it.
+**Fix.** Stores, backups and places are named through `util.paths.absolute`, which follows a link only where `..` comes after it.
+
+**Test.** `test_dots_after_a_link_lead_where_the_system_goes` in `tests/storage/test_rights.py`. [The script](scripts/store_named_through_a_link_and_dots_is_another_folder.py) first showed it.

@@ -157,7 +157,7 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
         raise error
 
     @contextmanager
-    def fails_afterwards(_):
+    def fail_late(_):
         yield
         fail()
 
@@ -169,7 +169,7 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
         if step != "write":
             patch.setattr(
                 *(
-                    (output, "_synced_afterwards", fails_afterwards)
+                    (output, "_synced_afterwards", fail_late)
                     if step == "sync"
                     else (Path, "rename", second_fails)
                 )

@@ -112,7 +112,7 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
 def _suits_datasets(type: pa.DataType) -> bool:
     if isinstance(type, pa.BaseExtensionType):
         return bool(type.extension_name == "arrow.json" or type.extension_name.startswith("datasets."))
-    if pa.types.is_map(type) or pa.types.is_fixed_size_binary(type):
+    if pa.types.is_map(type):
         return False
     if pa.types.is_decimal(type):
         return bool(type.bit_width >= 128)

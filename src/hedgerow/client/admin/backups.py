@@ -5,7 +5,7 @@ import fcntl
 import os
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from hedgerow.backup.protocol import Exchange, FindLacking
 from hedgerow.client.admin import links
 from hedgerow.client.session import Session
 from hedgerow.engine import identity
-from hedgerow.errors import HedgerowError, InvalidInput, NotFound, Unavailable, WrongStore
+from hedgerow.errors import HedgerowError, InvalidInput, NotFound, WrongStore
 from hedgerow.folder.embedded import run
 from hedgerow.folder.opening import BACKUP_LOCK
 from hedgerow.folder.privacy import keep_private
@@ -39,11 +39,8 @@ _NOTICE_SECONDS = 2.5
 
 def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
-    linked = 0
-    with suppress(Unavailable):  # Of a store that has lost rows, all else is still backed up.
-        linked = links.count(session)
     copied = _back_up(session, folder, verify, progress)
-    return _with_links(copied, linked or links.count(session))  # Its instant lies between the two.
+    return _with_links(copied, copied.linked)
 
 
 def restore(folder: Path, target: Session, progress: Progress) -> Copied:
