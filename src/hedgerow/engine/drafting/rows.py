@@ -137,8 +137,8 @@ async def join(
     if draft.conflicts.total and policy not in (*MERGES, *UNDOS):
         return
     if not draft.conflicts.total and draft.attempt.intent.op_id:  # A dry run has no op id.
-        offered = offer.stored.rows if offer.table is None else offer.table
-        await meetings.keep_bytes(draft.attempt, ours.rows, offered, at, taken)
+        sides = meetings.Side(draft.target, ours), meetings.Side(offer.source, offer.stored)
+        await meetings.keep_bytes(draft.attempt, offer.claims, sides, offer.table, at, taken)
     mends = ruled[:0]
     if decision and lost.any() and not draft.conflicts.total:
         mends, decision = _with_mends(draft, decision, ours.rows[ruled], lost[ruled])
