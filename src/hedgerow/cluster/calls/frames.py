@@ -44,6 +44,8 @@ class Kind(IntEnum):
     TELL = 7
     """A call that wants no answer."""
     DECLINED = 8
+    CANCEL = 9
+    """Nobody waits for this call any more. It is still answered, perhaps by `UNAVAILABLE`."""
 
 
 def greeting(secret: str) -> bytes:

@@ -90,6 +90,8 @@ class Link:
         """The start, the reply, the method and the waiting request of each call, oldest first."""
         self._unsent: dict[int, tuple[bytes, Body]] = {}
         """The calls that wait for a connection."""
+        self._cancelled: set[int] = set()
+        """The calls of which the peer has been told that nobody waits for them."""
         self._heard = self._called_at = self._watch_until = 0.0
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
         self._suspect_since = self._recovered_at = 0.0
@@ -171,6 +173,7 @@ class Link:
 
     def _end(self, number: int) -> asyncio.Future[bytes]:
         start, reply, method, waiting = self._calls.pop(number)
+        self._cancelled.discard(number)
         if waiting:
             waiting.add(self._role, method, self._name, monotonic() - start)
         return reply
@@ -219,15 +222,24 @@ class Link:
 
     def _fail_all(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         self._unsent.clear()
-        for reply in map(self._end, list(self._calls)):
-            if not reply.done():
+        for number in list(self._calls):
+            self._cancel(number)
+            if not (reply := self._end(number)).done():
                 reply.set_exception(kind(f"{self._label}: {reason}"))
+
+    def _cancel(self, number: int) -> None:
+        if self._connection and number not in self._cancelled:
+            self._cancelled.add(number)
+            self._connection.send(Kind.CANCEL, number)
 
     def _is_watched(self) -> bool:
         return bool(self._calls or self.suspect or monotonic() < self._watch_until)
 
     def tick(self, before: float, silence: float, unanswered: float) -> None:
         now = monotonic()
+        for number, (_, reply, _, _) in self._calls.items():
+            if reply.cancelled():
+                self._cancel(number)
         while now - (oldest := self._oldest_start(now)) > CALL_SECONDS:
             reason = f"gave no answer in {CALL_SECONDS} s"
             self.settle(Kind.UNAVAILABLE, next(iter(self._calls)), reason.encode())

@@ -78,7 +78,7 @@ class Peers:
     async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.
 
-        Cancelling the call does not stop the handler.
+        Cancelling the call stops the handler only if it is among `serving.QUESTIONS`.
         """
         return await self._link(node, role, body).call(method, body)
 

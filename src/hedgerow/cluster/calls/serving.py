@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from pathlib import Path
 from time import monotonic
@@ -25,8 +25,14 @@ Prompt: TypeAlias = Callable[[bytes, Reply], None]
 
 ECHO = "echo"
 """A method that every listener has."""
+QUESTIONS: dict[Role, set[str]] = {
+    "blobs": {"read", "fetch", "skim", "report", "epochs", "names", "feed", "list", "make"},
+    "index": {"ask", "crowd", "work_out"},
+}
+"""The methods that exist only for their answers. They are stopped once nobody waits. All others run to their end."""
+MOST_TASKS = 32_768
 HELD_BYTES = 512 << 20
-"""Once the requests in progress, or one caller's unsent answers, add up to this, more are refused."""
+"""Once the requests in progress, or one caller's unsent answers, reach either, more are refused."""
 _HELLO_BYTES = 512
 _HELLO_SECONDS = 30
 _ALIVE_SECONDS = 0.2
@@ -41,13 +47,15 @@ class Listener:
         handlers: Mapping[str, Handler],
         hints: Mapping[str, Hint],
         prompts: Mapping[str, Prompt] = {},
+        questions: Collection[str] = (),
     ) -> None:
+        self.questions = {method.encode() for method in questions}
         self.secret = greeting(secret)
         self.handlers = {method.encode(): handler for method, handler in handlers.items()}
         self.hints = {method.encode(): hint for method, hint in hints.items()}
         self.prompts = {method.encode(): prompt for method, prompt in prompts.items()}
         self.prompts[ECHO.encode()] = lambda body, reply: reply(body)
-        self.held_bytes = 0
+        self.held_bytes = self.tasks = 0
         self.is_closed = False
         self.callers: set[_Caller] = set()
         self.server: asyncio.Server | None = None
@@ -66,6 +74,7 @@ class _Caller(Framed):
         self._listener = listener
         self._stranger: asyncio.TimerHandle | None = None
         self._alive_at = 0.0
+        self._questions: dict[int, asyncio.Task[None]] = {}
         self.max_body_bytes = _HELLO_BYTES
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -78,6 +87,8 @@ class _Caller(Framed):
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._listener.callers.discard(self)
+        while self._questions:
+            self._questions.popitem()[1].cancel()
 
     def data_received(self, data: bytes) -> None:
         goes_on = self._lacking_bytes > len(data)
@@ -97,7 +108,13 @@ class _Caller(Framed):
             if kind == Kind.CALL and (prompt := self._listener.prompts.get(method)):
                 prompt(body, partial(self._reply, number))
             elif kind == Kind.CALL:
-                spawn(self._answer(number, method, body))
+                task = spawn(self._answer(number, method, body))
+                if method in self._listener.questions:
+                    self._questions[number] = task
+            elif kind == Kind.CANCEL:
+                if number in self._questions:
+                    self._questions.pop(number).cancel()
+                    self._reply(number, Unavailable("nobody waits for the answer"))
             elif kind != Kind.TELL:
                 self.send(Kind.ALIVE)
             elif hint := self._listener.hints.get(method):
@@ -118,7 +135,8 @@ class _Caller(Framed):
 
     async def _answer(self, number: int, method: bytes, body: bytes) -> None:
         listener = self._listener
-        is_full = max(listener.held_bytes, self.unsent_bytes()) >= HELD_BYTES
+        is_full = max(listener.held_bytes, self.unsent_bytes()) >= HELD_BYTES or listener.tasks >= MOST_TASKS
+        listener.tasks += 1
         listener.held_bytes += len(body)
         try:
             if is_full:
@@ -129,7 +147,9 @@ class _Caller(Framed):
         except Exception as error:
             self._reply(number, failure(method, error))
         finally:
+            listener.tasks -= 1
             listener.held_bytes -= len(body)
+            self._questions.pop(number, None)
 
 
 def failure(method: bytes, error: Exception) -> Unavailable:
@@ -152,7 +172,7 @@ async def serve(
     Callers give an id with the secret. Otherwise a machine that has another's address would be counted as both.
     """
     secrets = Secrets(Path(cluster.secrets))
-    listener = Listener(secrets.peer_secret + me.id, handlers, hints, prompts)
+    listener = Listener(secrets.peer_secret + me.id, handlers, hints, prompts, QUESTIONS.get(role, ()))
     listener.server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(listener),
         me.listen_host(),

@@ -79,9 +79,13 @@ class Reading:
         data, checksum = self._db.execute("SELECT data, checksum FROM summary").fetchone() or (None, None)
         return msgspec.msgpack.decode(_verified(0, data, checksum), type=Summary)
 
-    def entries(self, epoch: int) -> Entries:
-        """In no order."""
-        return joined(entries for _, entries in self._batches("epoch = ?", epoch))
+    def epoch(self, number: int) -> Epoch:
+        row = self._db.execute("SELECT * FROM epochs WHERE number = ?", [number]).fetchone()
+        return Epoch._make(row) if row else Epoch(number)
+
+    def entries(self, epoch: int, after: int = 0) -> Entries:
+        """Those in the batches `after` a position, in no order."""
+        return joined(entries for _, entries in self._batches("epoch = ? AND position > ?", epoch, after))
 
     def numbers(self, first: int = 0, last: int = 1 << 32) -> Iterator[int]:
         """Those of the epochs, in order."""
@@ -91,9 +95,9 @@ class Reading:
     def batches_after(self, position: int) -> Iterator[tuple[int, Entries]]:
         return self._batches("position > ?", position)
 
-    def _batches(self, condition: str, value: int) -> Iterator[tuple[int, Entries]]:
+    def _batches(self, condition: str, *values: int) -> Iterator[tuple[int, Entries]]:
         query = f"SELECT position, data, checksum FROM batches WHERE {condition} ORDER BY position"
-        for position, data, checksum in self._db.execute(query, [value]):
+        for position, data, checksum in self._db.execute(query, values):
             yield position, entries_in(_verified(position, data, checksum))
 
 
@@ -147,10 +151,6 @@ class CatalogFile(Reading):
         with reading(self._path) as saved:
             if saved.saved_summary() != self.summary:
                 raise sqlite3.DatabaseError(f"{self._path} was replaced")
-
-    def epoch(self, number: int) -> Epoch:
-        row = self._db.execute("SELECT * FROM epochs WHERE number = ?", [number]).fetchone()
-        return Epoch._make(row) if row else Epoch(number)
 
     def epochs(self, condition: str, limit: int = -1) -> list[Epoch]:
         """The newest first."""

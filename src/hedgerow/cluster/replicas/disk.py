@@ -34,9 +34,7 @@ from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.losses import Losses
 from hedgerow.cluster.replicas.messages import Progress
 from hedgerow.cluster.replicas.names import (
-    NAME,
     Entries,
-    are_among,
     by_epoch,
     distinct,
     entries_of,
@@ -44,6 +42,7 @@ from hedgerow.cluster.replicas.names import (
     unpack,
     without,
 )
+from hedgerow.cluster.replicas.seen import Seen
 from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import write_private
@@ -69,6 +68,7 @@ class Disk:
         self.objects = HeldObjects(Path(node.data, "objects"), self.want)
         self.notes = Path(node.data, "repair")
         self.catalog = self.notes / "catalog.sqlite"
+        self._seen = Seen(self.catalog)
         self.losses = Losses(self.notes / "lost")
         self._wanted = self.notes / "wanted"
         self._storing = self.notes / "storing"
@@ -250,10 +250,8 @@ class Disk:
         """The keys of these names that the catalog has, and that were neither found nor deleted."""
         here, gone = distinct(pack(chain(*found.values()))), []
         try:
-            with reading(self.catalog) as catalog:
-                for epoch, names in by_epoch(pack(found)):
-                    seen = catalog.entries(epoch)
-                    gone += self._undeleted(epoch, without(seen[are_among(seen, names, NAME)], here))
+            for epoch, names in by_epoch(pack(found)):
+                gone += self._undeleted(epoch, without(self._seen.entries(epoch, names), here))
         except Unavailable:
             return None
         return gone

@@ -2,18 +2,33 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Found, Reports, Taken
+from hedgerow.cluster.replicas.turns import Turns
 from hedgerow.storage.coding.keys import held_of, name_of
 from hedgerow.storage.objects import Bytes, epoch_of
+from hedgerow.util.tasks import spawn
+
+SHARED_NAMES = 64
+"""A longer question gains little from sharing a look, and would delay the others."""
+_LOOK_SECONDS = 1
+"""A look that takes longer may have hung on one file, so the next begins beside it."""
+
+
+class _Question(NamedTuple):
+    names: Sequence[str]
+    answer: asyncio.Future[Reports]
 
 
 class Holder:
     def __init__(self, disk: Disk, live: LiveMap) -> None:
         self._disk = disk
         self._live = live
+        self._waiting: dict[bool, list[_Question]] = {}
+        self._turns = {verifies: Turns(1, _LOOK_SECONDS) for verifies in (False, True)}
 
     async def take(self, since: int, kept: Mapping[str, Bytes], *, is_again: bool) -> Taken:
         """Store what a writer will count, unless it wrote for a layout that has been fenced off.
@@ -32,7 +47,42 @@ class Holder:
         return Taken(fence, self._disk.free_share())
 
     async def report(self, names: Sequence[str], *, verifies: bool) -> Reports:
-        """What is damaged or has gone is noted for repair."""
+        """What is damaged or has gone is noted for repair.
+
+        Questions that come during one look share the next, so a crowd of them costs little more than one.
+        """
+        if len(names) > SHARED_NAMES:
+            return await self._look(names, verifies)
+        if verifies not in self._waiting:
+            spawn(self._answer_waiting(verifies))
+        answer: asyncio.Future[Reports] = asyncio.get_running_loop().create_future()
+        self._waiting.setdefault(verifies, []).append(_Question(names, answer))
+        return await answer
+
+    async def _answer_waiting(self, verifies: bool) -> None:
+        async with self._turns[verifies].take():
+            if questions := [it for it in self._waiting.pop(verifies) if not it.answer.done()]:
+                answering = spawn(self._answer(questions, verifies))
+                await asyncio.wait([it.answer for it in questions])
+                answering.cancel()  # All who asked may have left.
+
+    async def _answer(self, questions: list[_Question], verifies: bool) -> None:
+        names = sorted({name for it in questions for name in it.names})
+        try:
+            reports = await self._look(names, verifies)
+        except Exception as error:
+            if len(questions) > 1:  # It may be the fault of one name.
+                for question in questions:
+                    await self._answer([question], verifies)
+            elif not questions[0].answer.done():
+                questions[0].answer.set_exception(error)
+            return
+        found = dict(zip(names, reports.found, strict=True))
+        for asked, answer in questions:
+            if not answer.done():
+                answer.set_result(Reports(reports.whole_at, [found[name] for name in asked]))
+
+    async def _look(self, names: Sequence[str], verifies: bool) -> Reports:
         disk, version, was_whole = self._disk, self._version(), self._disk.is_whole()
         keys, damaged, unseen = await disk.objects.look(names, verifies=verifies)
 

@@ -76,6 +76,19 @@ def are_among(entries: Entries, sorted_others: Entries, by: np.dtype[np.bytes_] 
     return found
 
 
+def of_names(sorted_entries: Entries, names: Entries) -> Entries:
+    """Those of the same objects as `names`, at a cost that goes by `names`."""
+    firsts = distinct(names_of(names)).astype(ENTRY)
+    lasts = firsts.copy()
+    lasts.view(_FIELDS)["k"] = 0xFF
+    starts = np.searchsorted(sorted_entries, firsts)
+    counts = np.searchsorted(sorted_entries, lasts) - starts
+    found: Entries = sorted_entries[
+        np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())
+    ]
+    return found
+
+
 def without(entries: Entries, sorted_others: Entries) -> Entries:
     """Those whose keys the others lack."""
     return entries[~are_among(entries, sorted_others)]

@@ -8,13 +8,14 @@ from typing import Any, TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Layout
-from hedgerow.cluster.replicas.asking import Asker
+from hedgerow.cluster.replicas.asking import HUNG_SECONDS, Asker
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
 from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
 from hedgerow.cluster.replicas.placement import slot_of, usual_k
 from hedgerow.cluster.replicas.search import Lead, Search
 from hedgerow.cluster.replicas.stragglers import Patience, Stragglers, suspects
+from hedgerow.cluster.replicas.turns import Turns
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, key_of
@@ -25,6 +26,8 @@ from hedgerow.util.tasks import Cache, abandon, spawn
 READS_AT_ONCE = 4096
 CACHED_READS_A_TURN = 32
 OBJECTS_KNOWN = 20_000
+LATE_INQUIRIES_AT_ONCE = 2
+"""Many reads are late together if their holders are busy, and each inquiry would be another call to every one."""
 _COST_OF_A_LEAD = 10
 
 _Nearness: TypeAlias = Callable[[str], Any]
@@ -39,6 +42,7 @@ class Reader:
         self._inquiry = Inquiry(peers.live, Stragglers(peers))
         self._known = Cache[tuple[int, int, Lead | None]](OBJECTS_KNOWN)
         """The size and k of objects that were guessed wrongly, and their holders if those had to be asked for."""
+        self._late_turns = Turns(LATE_INQUIRIES_AT_ONCE, HUNG_SECONDS)
         self._reports: set[tuple[str, str]] = set()
 
     async def get(self, name: str, span: Span | None) -> Bytes:
@@ -75,7 +79,7 @@ class Reader:
         def inquire() -> bool:
             """Beside calls that seem hung. An answer or a proof ends the wait for them."""
             if not inquiring:
-                inquiring.append(spawn(self._inquire([it for it in searches if it.data is None])))
+                inquiring.append(spawn(self._inquire_in_turn(searches)))
                 inquiring[0].add_done_callback(interrupt)
             return False
 
@@ -120,6 +124,10 @@ class Reader:
             if (id, search.name) not in self._reports:
                 self._reports.add((id, search.name))
                 spawn(self._report(id, search.name))
+
+    async def _inquire_in_turn(self, searches: list[Search]) -> dict[Search, Bytes]:
+        async with self._late_turns.take():
+            return await self._inquire([it for it in searches if it.data is None])
 
     async def _inquire(self, failed: list[Search]) -> dict[Search, Bytes]:
         """First by what machines have, then by what they have verified, and last by the name alone."""

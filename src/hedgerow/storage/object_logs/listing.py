@@ -39,6 +39,9 @@ LOCK_SECONDS = 10
 
 _ENTRIES_A_FIND = 400
 """One `find` takes about as long as sifting this many entries."""
+_TRUSTED_ENTRIES, _TRUSTED_SECONDS, _MOST_TRUSTED = 4096, 10, 4096
+"""An index of so many entries is verified only so often while its file stays the same. In a move, many reads miss."""
+_verified: set[tuple[str, bytes, int, float]] = set()
 _MOST_DISK_RATIO = 1.04
 _LEAST_WASTE_BYTES = 8 << 10
 _SHORT_RUN_BYTES = 128 << 10
@@ -117,11 +120,20 @@ class Listing:
         return self._sift(digests)
 
     def search_all(self, digests: Collection[bytes]) -> list[Record]:
-        """`find_all` that reads the whole index before it gives nothing of an object."""
+        """`find_all` that gives nothing of an object only if the whole index has just been verified."""
         found = self.find_all(digests)
-        return (
-            found if len({it.digest[:DIGEST_BYTES] for it in found}) == len(digests) else self._sift(digests)
-        )
+        if len({it.digest[:DIGEST_BYTES] for it in found}) == len(digests):
+            return found
+        if self._index is None or self.view.indexed < _TRUSTED_ENTRIES:
+            return self._sift(digests)
+        status, period = os.fstat(self._index), time.monotonic() // _TRUSTED_SECONDS
+        if (state := (self._folder, self.view.header, status.st_ctime_ns, period)) not in _verified:
+            found = self._sift(digests)
+            if len(_verified) >= _MOST_TRUSTED:
+                _verified.clear()
+            if self.view.indexed:
+                _verified.add(state)
+        return found
 
     def _sift(self, digests: Collection[bytes]) -> list[Record]:
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
