@@ -8,7 +8,7 @@ SERVER = """
 import asyncio, resource, uvloop
 from http import HTTPStatus
 from hedgerow.cluster.front.exchanges import Exchange
-from hedgerow.cluster.front.listener import Acceptor
+from hedgerow.cluster.calls.listener import Acceptor
 
 async def serve():
     resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))

@@ -62,6 +62,7 @@ def test_a_node_whose_index_has_ended_is_not_suspect(tmp_path):
         peers, node = Peers(cluster, cluster.nodes[0]), cluster.nodes[1]
         peers.follow(peers.live)
         for is_holder in True, False:
+            peers.tell(node, "index", "announce", b"")  # A front may have held it back since before.
             with pytest.raises(Unavailable):
                 await peers.call(node, "index", "held", b"")
             assert peers.is_suspect(node, None) == is_holder

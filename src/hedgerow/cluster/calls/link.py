@@ -3,6 +3,9 @@
 A call may rightly take long, so no short deadline applies to it. Instead, when calls are waiting and nothing
 has come from the peer for a moment, the watchdog pings it. A peer that misses the ping is dead, paused or cut
 off: its calls fail, and it is suspect until it is heard from again.
+
+A suspect is dialled the less often, the longer it has been away. A call does not fail for an earlier dial that
+was refused: it waits a tick at most for the next. So a peer that has come back answers its very first call.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ from itertools import count
 from time import monotonic
 from weakref import WeakKeyDictionary
 
+from hedgerow.cluster.calls.dialling import dial
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
 from hedgerow.cluster.settings.config import Node, Role
@@ -23,6 +27,11 @@ PING_SECONDS = 0.8
 TICK_SECONDS = 0.1
 RECONNECT_SECONDS = 4
 """A connection outlives a shorter silence, since handshakes would only add to an overload."""
+REDIAL_SHARE, REDIAL_SECONDS = 0.01, 2
+"""The time between two dials: this share of the peer's absence for each machine that is away, and at most."""
+REBUFF_SECONDS, IDLE_REBUFF_SECONDS = 2, 16
+"""A peer that keeps hanging up on our greeting is left alone for ever longer: up to the first if it is called, and
+else the second. It may have replaced the machine that we call, at the same address, and a try costs it a handshake."""
 CALL_SECONDS = 300
 """Ends a call whose handler hangs while the peer answers pings."""
 HOME_WATCH_SECONDS = 5
@@ -51,6 +60,7 @@ class _Watchdog:
     def __init__(self) -> None:
         self.watched: dict[Link, tuple[float, float, float]] = {}
         """For each, the time of its last tick, its seconds of silence, and those since it was last given up."""
+        self.machines_away = 0
         self._timer: asyncio.TimerHandle | None = None
 
     def watch(self, link: "Link", now: float, silence: float = 0, unanswered: float = 0) -> None:
@@ -67,6 +77,7 @@ class _Watchdog:
 
     def _tick(self) -> None:
         self._timer = None
+        self.machines_away = len({link.name for link in self.watched if link.suspect})
         for link, state in list(self.watched.items()):
             link.tick(*state)
 
@@ -78,13 +89,15 @@ class Link:
     def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
         self.on_suspicion: Callable[[], None] = lambda: None
-        self._role, self._name = role, node.name
+        self._role, self.name = role, node.name
         self._label = f"{role} on {node.name}"
         self._address = node.host, node.ports[role]
         self._secret = greeting(secret)
         self._tls = tls
         self._connection: _Connection | None = None
         self._connecting: asyncio.Task[None] | None = None
+        self._is_dialling = self._is_closed = False
+        self._dialled_at = self._rest_seconds = self._rest_until = self._idle_until = 0.0
         self._numbers = count()
         self._calls: dict[int, tuple[float, asyncio.Future[bytes], str, Waits | None]] = {}
         """The start, the reply, the method and the waiting request of each call, oldest first."""
@@ -134,13 +147,19 @@ class Link:
     def tell(self, method: str, body: Body) -> None:
         """Send what may be lost. It is dropped unless the connection is open and keeping up."""
         if self.suspect:
-            return
-        if self._connection is None:
+            self.look_for()
+        elif self._connection is None:
             self._ping()
         elif self._connection.unsent_bytes() < _TELL_UNSENT_BYTES:
             self._connection.send(Kind.TELL, 0, method.encode(), body)
 
+    def look_for(self) -> None:
+        """Dial a suspect as soon as a call would."""
+        if self.suspect and not (self._connection or self._is_closed):
+            self._ping()
+
     async def close(self) -> None:
+        self._is_closed = True
         self._watchdog.rest(self)
         if connecting := self._connecting:
             connecting.cancel()
@@ -152,6 +171,7 @@ class Link:
     def hear(self) -> None:
         self._heard = now = monotonic()
         if self.suspect:
+            self._rest_seconds = 0
             self._recovered_at = now + min(now - self._suspect_since, self._recovery_seconds)
         self.suspect = False
 
@@ -175,32 +195,43 @@ class Link:
         start, reply, method, waiting = self._calls.pop(number)
         self._cancelled.discard(number)
         if waiting:
-            waiting.add(self._role, method, self._name, monotonic() - start)
+            waiting.add(self._role, method, self.name, monotonic() - start)
         return reply
 
     def lose(self, connection: "_Connection") -> None:
         if connection is self._connection:
-            self._connection = None
+            self._connection, now = None, monotonic()
+            self._rest_until = now + min(self._rest_seconds, REBUFF_SECONDS)
+            self._idle_until = now + self._rest_seconds
+            self._rest_seconds = min(2 * self._rest_seconds + TICK_SECONDS, IDLE_REBUFF_SECONDS)
             self.give_up("closed the connection", Disconnected)
 
     def _ping(self) -> None:
         if self._connection:
             self._connection.send(Kind.PING)
+        elif monotonic() < self._rest_until:
+            self._fail_all("closed the connection", Disconnected)
         elif self._connecting is None:
             self._connecting = asyncio.create_task(self._connect())
 
+    def _seconds_to_dial(self, most_apart: float) -> float:
+        away = self._dialled_at - self._suspect_since if self.suspect else 0
+        share = REDIAL_SHARE * max(self._watchdog.machines_away, 1)
+        return self._dialled_at + min(share * away, most_apart) - monotonic()
+
     async def _connect(self) -> None:
         try:
+            if (seconds := self._seconds_to_dial(TICK_SECONDS)) > 0:
+                await asyncio.sleep(seconds)
+            self._is_dialling, self._dialled_at = True, monotonic()
             async with asyncio.timeout(RECONNECT_SECONDS):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: _Connection(self), *self._address, ssl=self._tls
-                )
+                _, connection = await dial(lambda: _Connection(self), *self._address, self._tls)
             if connection.transport is None:
                 raise ConnectionResetError("it closed the connection")
         except OSError as error:
             return self.give_up(f"cannot be reached: {error or 'no answer'}")
         finally:
-            self._connecting = None
+            self._connecting, self._is_dialling = None, False
         self._connection = connection
         connection.send(Kind.HELLO, body=self._secret)
         unsent, self._unsent = self._unsent, {}
@@ -249,6 +280,10 @@ class Link:
             oldest = 0
         if not self.suspect and max(oldest, self._heard) > before:
             silence = unanswered = 0.0
+        elif not (self._connection or self._is_dialling):  # It has been asked nothing that it could answer.
+            silence = unanswered = 0.0
+            if now >= self._idle_until and self._seconds_to_dial(REDIAL_SECONDS) < TICK_SECONDS:
+                self._ping()
         else:
             # A late tick means that our own loop stalled, which is not the peer's fault.
             step = TICK_SECONDS if now - before < 2 * TICK_SECONDS else TICK_SECONDS / 4

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
 from time import monotonic
@@ -88,7 +89,8 @@ class Peers:
 
     def tell(self, node: Node, role: Role, method: str, body: Body) -> None:
         """Give a node a hint, which may never arrive."""
-        self._link(node, role, body).tell(method, body)
+        with suppress(Unavailable):
+            self._link(node, role, body).tell(method, body)
 
     def give_up(self, node: Node, role: Role, reason: str) -> None:
         """Fail the calls that wait for a process, without waiting for it to miss a ping."""
@@ -157,6 +159,8 @@ class Peers:
         return link
 
     def _announce(self, link: Link, node: Node, role: Role) -> None:
+        for other in frozenset[Link]().union(*self._once_suspect.values()) - {link}:
+            other.look_for()  # Those that were away are needed now.
         self._once_suspect[node.id] |= {link}
         for listener in self.on_suspicion:
             listener(node, role)

@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.link import Declined
+from hedgerow.cluster.calls.listener import BACKLOG, Acceptor
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -36,6 +37,8 @@ HELD_BYTES = 512 << 20
 _HELLO_BYTES = 512
 _HELLO_SECONDS = 30
 _ALIVE_SECONDS = 0.2
+JOURNAL_DIALS_A_TURN = 6
+"""A handshake takes up to 3 ms, and every process dials a journal that has come back. Its turns must stay short."""
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +61,7 @@ class Listener:
         self.held_bytes = self.tasks = 0
         self.is_closed = False
         self.callers: set[_Caller] = set()
-        self.server: asyncio.Server | None = None
+        self.server: Acceptor | None = None
 
     async def close(self) -> None:
         self.is_closed = True
@@ -173,12 +176,7 @@ async def serve(
     """
     secrets = Secrets(Path(cluster.secrets))
     listener = Listener(secrets.peer_secret + me.id, handlers, hints, prompts, QUESTIONS.get(role, ()))
-    listener.server = await asyncio.get_running_loop().create_server(
-        lambda: _Caller(listener),
-        me.listen_host(),
-        me.ports[role],
-        ssl=secrets.server_context() if cluster.tls else None,
-        backlog=4096,
-        reuse_port=True,
-    )
+    tls = secrets.server_context() if cluster.tls else None
+    at_once = JOURNAL_DIALS_A_TURN if role == "journal" else BACKLOG
+    listener.server = Acceptor(lambda: _Caller(listener), me.listen_host(), me.ports[role], tls, at_once)
     return listener

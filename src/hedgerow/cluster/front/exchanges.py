@@ -18,7 +18,7 @@ from typing import cast
 import httptools
 
 from hedgerow.api.hosts import MAP_HEADER
-from hedgerow.cluster.front import idle
+from hedgerow.cluster.calls import idle
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes

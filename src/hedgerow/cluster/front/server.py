@@ -19,6 +19,7 @@ from hedgerow.api.costs import RequestClass
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
 from hedgerow.cluster.calls.connectivity import Reach
+from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import SIZES, Gate, Place
@@ -26,7 +27,6 @@ from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
-from hedgerow.cluster.front.listener import Acceptor
 from hedgerow.cluster.front.map_news import Herald
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.front.slow_log import SlowLog, Visit

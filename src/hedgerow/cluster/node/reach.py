@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, TypeAlias, cast
 
 import msgspec
 
+from hedgerow.cluster.calls.dialling import dial
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import ECHO, Handler
@@ -78,8 +79,7 @@ class Prober:
             await self._peers.call(node, role, ECHO, b"")
             return
         try:
-            loop = asyncio.get_running_loop()
-            transport, _ = await loop.create_connection(asyncio.Protocol, node.host, node.ports[role])
+            transport, _ = await dial(asyncio.Protocol, node.host, node.ports[role])
         except OSError as error:
             raise Unavailable(str(error)) from None
         transport.close()

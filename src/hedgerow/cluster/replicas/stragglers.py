@@ -1,6 +1,7 @@
 """Calls to many nodes that do not wait long for a few. A node whose disk hangs on reads still answers pings."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
@@ -14,6 +15,7 @@ from hedgerow.util.tasks import abandon, spawn
 PATIENCE_SECONDS = 15
 _TIMES_SLOWER = 10
 _AGAIN_SECONDS = 1
+_MISSED_SECONDS = 5
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -49,6 +51,7 @@ class Stragglers:
         self._peers = peers
         self._overdue: set[str] = set()
         """The nodes that have yet to answer a call that was given up on. They are asked, but not waited for."""
+        self._missed_at: dict[str, float] = {}
 
     async def each(
         self,
@@ -60,6 +63,7 @@ class Stragglers:
         """`Method.each`. Once a majority of zones have answered, a node that is far slower counts as unreachable.
 
         Until then, a node that failed is asked again while any other has yet to reply: it may have been restarting.
+        Nor is a suspect waited for if it has just missed an earlier step of the same work.
         It ends at once if the answers so far `are_enough`.
         """
         clock, answers, took = asyncio.get_running_loop().time, dict[str, T](), [0.0]
@@ -87,7 +91,7 @@ class Stragglers:
                     if call in done and node.id not in answers:
                         again.add(spawn(ask_again(node)))
             abandon(again)
-            waiting = {call for call in waiting if calls[call].id not in self._overdue}
+            waiting = {call for call in waiting if self._is_awaited(calls[call], clock())}
             until = clock() + max(PATIENCE_SECONDS, _TIMES_SLOWER * max(took))
             while waiting and not are_enough(answers):
                 done, waiting = await asyncio.wait(
@@ -97,9 +101,18 @@ class Stragglers:
                     self._watch(calls.pop(call := waiting.pop()).id, call)
             for call in filter(asyncio.Task.done, calls):
                 call.result()
+            for call, node in calls.items():
+                if node.id in answers:
+                    self._missed_at.pop(node.id, None)
+                elif call.done() or not self._is_awaited(node, clock()):
+                    self._missed_at[node.id] = clock()
             return dict(answers)
         finally:
             abandon([*calls, *again])
+
+    def _is_awaited(self, node: Node, now: float) -> bool:
+        was_missed = now - self._missed_at.get(node.id, -math.inf) < _MISSED_SECONDS
+        return node.id not in self._overdue and not (was_missed and self._peers.is_suspect(node, "blobs"))
 
     def _watch(self, node: str, call: asyncio.Task[None]) -> None:
         self._overdue.add(node)

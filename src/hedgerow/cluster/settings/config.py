@@ -4,6 +4,7 @@ Once the cluster has a map, the file's other nodes are only seeds. Their zones a
 """
 
 import hashlib
+import ipaddress
 import os
 import re
 from collections import Counter
@@ -78,10 +79,13 @@ class Node(msgspec.Struct, frozen=True):
         return f"{host}:{self.ports[role]}"
 
     def listen_host(self) -> str:
-        """Every interface, unless the node is on loopback."""
+        """Every interface, unless the node is on loopback. For a name it is empty, which means IPv4 and IPv6."""
         if is_loopback(self.host):
             return self.host
-        return "::" if ":" in self.host else "0.0.0.0"
+        try:
+            return "::" if ipaddress.ip_address(self.host).version == 6 else "0.0.0.0"
+        except ValueError:
+            return ""
 
 
 class ExistingEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -45,7 +45,7 @@ class EtcdProcess:
             *flags,
             f"--name={self._me.zone}",
             f"--data-dir={folder}",
-            f"--listen-client-urls={_url(self._me.listen_host(), self._me)}",
+            f"--listen-client-urls={_url(self._me.listen_host() or '0.0.0.0', self._me)}",
             f"--advertise-client-urls={self.url}",
         ]
         for side in ("", "peer-"):

@@ -1,4 +1,4 @@
-"""A listening socket that takes all its waiting connections at once.
+"""A listening socket that takes many waiting connections at once.
 
 uvloop's own takes one for each turn of the loop. A busy process has few turns a second, so new callers, and
 those who ask whether it is alive, would wait long enough to take it for dead.
@@ -11,26 +11,35 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
-from hedgerow.cluster.front import idle
+from hedgerow.cluster.calls import idle
 from hedgerow.util.tasks import spawn
 
-_BACKLOG = 4096
+BACKLOG = 4096
 _REST_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
 
 class Acceptor:
-    """Several processes may listen on one port."""
+    """Several processes may listen on one port. An empty host is every interface, for IPv4 and IPv6."""
 
     def __init__(
-        self, server: Callable[[], asyncio.BaseProtocol], host: str, port: int, tls: ssl.SSLContext | None
+        self,
+        server: Callable[[], asyncio.BaseProtocol],
+        host: str,
+        port: int,
+        tls: ssl.SSLContext | None,
+        at_once: int = BACKLOG,
     ) -> None:
         self._server = server
         self._tls = tls
+        self._at_once = at_once
         self._loop = asyncio.get_running_loop()
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
+        both = not host and socket.has_dualstack_ipv6()
+        family = socket.AF_INET6 if both or ":" in host else socket.AF_INET
+        self._socket = socket.create_server(
+            (host, port), family=family, backlog=BACKLOG, reuse_port=True, dualstack_ipv6=both
+        )
         self._socket.setblocking(False)
         self._watch()
 
@@ -45,7 +54,7 @@ class Acceptor:
 
     def _accept(self) -> None:
         try:
-            for _ in range(_BACKLOG):
+            for _ in range(self._at_once):
                 spawn(self._open(connection := self._socket.accept()[0]))
                 if idle.is_scarce(connection.fileno()):
                     idle.close_idlest(2)
@@ -53,7 +62,7 @@ class Acceptor:
             pass
         except OSError as error:
             logger.warning("cannot accept a connection: %s", error)
-            idle.close_idlest(_BACKLOG)
+            idle.close_idlest(BACKLOG)
             self._loop.remove_reader(self._socket.fileno())
             self._loop.call_later(_REST_SECONDS, self._watch)
 

@@ -1,0 +1,52 @@
+"""Opens connections to machines by name, so that a name that is slow to resolve delays no other.
+
+The event loop's own look-ups share a few threads, and go on after their callers have given up.
+"""
+
+import asyncio
+import ipaddress
+import socket
+import ssl
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import TypeVar
+
+P = TypeVar("P", bound=asyncio.Protocol)
+
+_look_ups: dict[str, Future[list[str]]] = {}
+
+
+async def dial(
+    make: Callable[[], P], host: str, port: int, tls: ssl.SSLContext | None = None
+) -> tuple[asyncio.Transport, P]:
+    """Try each address in turn. It raises `ConnectionRefusedError` only if all of them refuse."""
+    loop, errors = asyncio.get_running_loop(), []
+    for address in await addresses(host):
+        try:
+            return await loop.create_connection(
+                make, address, port, ssl=tls, server_hostname=host if tls else None
+            )
+        except OSError as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: isinstance(error, ConnectionRefusedError))
+
+
+async def addresses(host: str) -> list[str]:
+    """All who ask for one name meanwhile share a look-up, which has a thread of its own."""
+    with suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    if (look_up := _look_ups.get(host)) is None or look_up.done():
+        look_up = Future()
+        look_up.set_running_or_notify_cancel()  # So no caller can cancel it for the others.
+        threading.Thread(target=_resolve, args=(host, look_up), daemon=True).start()
+        _look_ups[host] = look_up
+    return await asyncio.wrap_future(look_up)
+
+
+def _resolve(host: str, look_up: Future[list[str]]) -> None:
+    try:
+        look_up.set_result([str(it[4][0]) for it in socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)])
+    except Exception as error:
+        look_up.set_exception(error)
