@@ -243,3 +243,39 @@ def test_squeezed_values_come_back_whole_or_are_refused(slots):
     for data, count in (squeezed[:-1], len(own) or 1), (squeezed + b"\0", len(own)), (squeezed, len(own) + 1):
         with pytest.raises(ValueError, match="malformed"):
             unsqueeze("p", data, count)
+
+
+def test_a_holder_passes_quickly_over_retries_that_were_collected_after_it_read_the_log(simulate):
+    async def story(network):
+        async def packed_claims(*_):
+            network.log[:] = [None] * len(network.log)
+            network.fetches += 1
+            raise Unavailable("it has been collected")
+
+        network.loss, network.packed_claims, front = 1, packed_claims, network.front()
+        await network.write(front, list(range(100)), dies=True)
+        network.log *= 50
+        assert not len((await front.probe(claim_addresses("p", np.arange(5)), 50)).addresses)
+        assert network.fetches <= len(network.servers)
+
+    simulate(story, zones=(1, 1))
+
+
+def test_holders_do_not_repeat_the_work_of_helpers_that_are_all_slow(simulate):
+    async def story(network):
+        async def slowly(*arguments, read=network.packed_claims):
+            await asyncio.sleep(5)
+            return await read(*arguments)
+
+        front = network.front()
+        for name in list(network.machines):
+            network.kill(name)
+        for cell in range(60):
+            await network.write(front, [cell], dies=True)
+        network.packed_claims = slowly
+        network.boot()
+        await asyncio.sleep(30)
+        assert {network.holding(name).shard.position for name in network.servers} == {60}
+        assert network.fetches == 60
+
+    simulate(story, zones=(1, 1, 1))

@@ -10,9 +10,10 @@ from hedgerow.cluster.replicas import catalog_file
 from hedgerow.cluster.replicas.holder import Holder
 from hedgerow.cluster.replicas.messages import READ, REPORT, SKIM
 from hedgerow.errors import Unavailable
+from hedgerow.storage.gathering import gathered
 from hedgerow.storage.object_logs import HeldObjects
 from hedgerow.storage.object_logs.listing import Listing
-from hedgerow.storage.objects import object_name
+from hedgerow.storage.objects import Absent, object_name
 
 
 def objects_of(numbers):
@@ -139,5 +140,37 @@ def test_late_reads_ask_busy_holders_few_more_questions():
         own.give, own.get_cached = partial(slowly, READ.name, own.give), lambda *_: None
         assert await asyncio.gather(*map(objects.get, held)) == list(held.values())
         assert calls[SKIM.name] + calls[REPORT.name] < calls[READ.name] / 10
+
+    simulate(0, "a b c", story)
+
+
+def test_gathered_reads_share_their_calls_but_not_their_failures():
+    calls = Counter()
+
+    async def story(world):
+        await world.start()
+        await hold(world, held := objects_of(range(200)))
+        get = gathered(world.machines["a"].objects)
+        assert await asyncio.gather(*map(get, held)) == list(held.values())
+        assert calls.total() == 1
+        absent, *found = await asyncio.gather(*map(get, [*objects_of([-1]), *held]), return_exceptions=True)
+        assert isinstance(absent, Absent) and found == list(held.values())
+
+    simulate(0, "a b c", story, [counted(HeldObjects, "give", calls)])
+
+
+def test_upkeep_waits_once_for_a_silent_node_and_counts_it_when_it_is_back():
+    async def story(world):
+        await world.start()
+        await hold(world, held := objects_of([0]))
+        [name], objects = held, world.machines["a"].objects
+        world.machines["c"].cut_until = world.loop.now + 1000
+        async with asyncio.timeout(5):
+            for _ in range(40):
+                assert await objects.names(1) == [name]
+                assert (await objects.verify_copies([name]))[name].unreachable == ["c"]
+        assert objects.misses() == 40
+        await asyncio.sleep(1000)
+        assert (await objects.verify_copies([name]))[name].intact == ["a", "b", "c"]
 
     simulate(0, "a b c", story)

@@ -1,15 +1,21 @@
 """Reading many objects, or spans of them, at once."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import Protocol, TypeAlias
 
 from hedgerow.storage.objects import Bytes, Objects, Span
-from hedgerow.util.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly, spawn
 
 Wanted: TypeAlias = tuple[str, Span | None]
 
 READS_AT_ONCE = 32
+
+
+class Get(Protocol):
+    async def __call__(self, name: str, span: Span | None = None) -> Bytes:
+        """As `Objects.get`."""
 
 
 class Gathering(ABC):
@@ -26,3 +32,43 @@ async def get_many(objects: Objects, wanted: Sequence[Wanted]) -> list[Bytes]:
     if isinstance(objects, Gathering):
         return await objects.get_many(wanted)
     return await map_eagerly(lambda each: objects.get(*each), wanted, READS_AT_ONCE)
+
+
+def gathered(objects: Objects) -> Get:
+    """A `get` for many tasks at once. The reads that begin in one turn of the loop are made together."""
+    return _Gatherer(objects).get if isinstance(objects, Gathering) else objects.get
+
+
+class _Gatherer:
+    def __init__(self, objects: Gathering) -> None:
+        self._objects = objects
+        self._waiting: dict[asyncio.Future[Bytes], Wanted] = {}
+
+    async def get(self, name: str, span: Span | None = None) -> Bytes:
+        if not self._waiting:
+            spawn(self._read_waiting())
+        answer: asyncio.Future[Bytes] = asyncio.get_running_loop().create_future()
+        self._waiting[answer] = name, span
+        return await answer
+
+    async def _read_waiting(self) -> None:
+        waiting, self._waiting = self._waiting, {}
+        reading = spawn(self._read(list(waiting.items())))
+        await asyncio.wait(waiting)
+        reading.cancel()  # All who asked may have left.
+
+    async def _read(self, reads: list[tuple[asyncio.Future[Bytes], Wanted]]) -> None:
+        """One object's failure is not the others', so they are then read singly."""
+        if not (reads := [it for it in reads if not it[0].done()]):
+            return
+        try:
+            found = await self._objects.get_many([wanted for _, wanted in reads])
+        except Exception as error:
+            if len(reads) > 1:
+                await map_eagerly(lambda it: self._read([it]), reads, READS_AT_ONCE)
+            elif not reads[0][0].done():
+                reads[0][0].set_exception(error)
+            return
+        for (answer, _), data in zip(reads, found, strict=True):
+            if not answer.done():
+                answer.set_result(data)

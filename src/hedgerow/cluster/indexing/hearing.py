@@ -1,7 +1,7 @@
 """A feed that is told what a plain one would fetch. Writers announce claims, and their questions bring entries."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
@@ -14,11 +14,13 @@ from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Feed, Log, Slicer
 from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.tasks import Cache
+from hedgerow.util.tasks import Cache, map_limited
 
 _HEARD_BYTES = 256 << 20
 _PASSED_BYTES = 32 << 20
 _KNOWN_ENTRIES = 16 * BLOCK
+_ROUND_ENTRIES = 8 * BLOCK
+"""A round waits for its slowest read, so one who is far behind takes this many at once."""
 _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
 _IDLE_GRACE_SECONDS = 1
@@ -39,6 +41,8 @@ class HearingFeed(Feed):
         """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
+        self._is_outdated = False
+        """Whether one of those has been collected since. Others probably have too, and each would cost a round."""
         self._first = 0
         self.wanted = 0
         """The furthest segment that a question has needed."""
@@ -80,12 +84,30 @@ class HearingFeed(Feed):
             await asyncio.sleep(pause)
         self._last_round = self._now()
         upto, count = max(upto, self.wanted), len(self._known_from(first))
-        if not count or (first + count <= upto and count < BLOCK):
+        if self._is_outdated:
+            await self._read_blocks(range(first, first + count, BLOCK))
+            self._is_outdated = False
+        if count < BLOCK and upto - first > _ROUND_ENTRIES:
+            await self._read_blocks(range(first, first + _ROUND_ENTRIES, BLOCK))
+        elif not count or (first + count <= upto and count < BLOCK):
             for number, entry in enumerate(await super().entries(first + count, upto), first + count):
                 self.learn(number, entry)
         entries = self._known_from(first)
         self.is_live |= not entries
         return entries
+
+    async def _read_blocks(self, starts: range) -> None:
+        async def read(start: int) -> None:
+            for number, entry in enumerate((await self.log.read(start, BLOCK))[:BLOCK], start):
+                self._known.pop(number, None)
+                self.learn(number, entry)
+
+        await map_limited(read, starts)
+
+    async def erased(self, numbers: Iterable[int]) -> set[int]:
+        erased = await super().erased(numbers)
+        self._is_outdated |= bool(erased)
+        return erased
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
         """As far as they have been heard. Only overdue ones are fetched."""
@@ -127,7 +149,7 @@ class HearingFeed(Feed):
         return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
 
     def _known_from(self, first: int) -> list[Segment | None]:
-        known = takewhile(self._known.__contains__, range(first, first + BLOCK))
+        known = takewhile(self._known.__contains__, range(first, first + _ROUND_ENTRIES))
         return [self._known[number][0] for number in known]
 
     def _patience(self, number: int) -> float:

@@ -19,11 +19,14 @@ from hedgerow.format.claims import squeeze
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Feed, Log
 from hedgerow.index.slots import Slots
-from hedgerow.util.tasks import Cache, map_limited
+from hedgerow.util.tasks import Cache, abandon, map_limited, spawn
 
 _OWN_SEGMENTS = 8
 """A holder reads so few by itself."""
-_WAIT_SECONDS = 2
+_WAIT_SECONDS, _TIMES_SLOWER = 2, 3
+"""A helper is left if it is this far behind most others. If all are slow, doing their work again would not help."""
+_SILENCE_SECONDS = 15
+_READS_AT_ONCE = 1024
 _KEPT_BYTES = 32 << 20
 """For the share's other new holders, which ask the same machine about the same segments."""
 
@@ -40,20 +43,27 @@ class Helpers:
         if len(segments) <= _OWN_SEGMENTS:
             return found
         peers = self._peers
-        nodes = [it for it in peers.live.nodes.values() if it.index and not peers.is_suspect(it, "index")]
-        nodes = [it for it in nodes if not peers.is_avoided(it, "index")]
+        nodes = [it for it in peers.live.nodes.values() if it.index]
+        well = [it for it in nodes if not (peers.is_suspect(it, "index") or peers.is_avoided(it, "index"))]
+        if len(well) <= 1:
+            return found
 
         async def ask(node: Node, wanted: Wanted) -> None:
             try:
-                async with asyncio.timeout(_WAIT_SECONDS):
-                    found.update(await WORK_OUT.call(peers, node, wanted))
-            except (Unavailable, TimeoutError):
+                found.update(await WORK_OUT.call(peers, node, wanted))
+            except Unavailable:
                 peers.avoid(node, "index")
 
         lists = defaultdict[Node, list[Segment]](list)
-        for number, segment in segments.items() if len(nodes) > 1 else ():
-            lists[nodes[number % len(nodes)]].append(segment)
-        await asyncio.gather(*(ask(node, Wanted(self._incarnation, slots, it)) for node, it in lists.items()))
+        for number, segment in segments.items():
+            usual = nodes[number % len(nodes)]
+            lists[usual if usual in well else well[number // len(nodes) % len(well)]].append(segment)
+        calls = {spawn(ask(node, Wanted(self._incarnation, slots, it))): node for node, it in lists.items()}
+        try:
+            for straggler in await _stragglers(set(calls)):
+                peers.avoid(calls[straggler], "index")
+        finally:
+            abandon(calls)
         return found
 
     async def answer(self, wanted: Wanted) -> dict[str, bytes]:
@@ -71,5 +81,21 @@ class Helpers:
                     (segment.object, slots), partial(work_out, segment)
                 )
 
-        await map_limited(add, wanted.segments)
+        await map_limited(add, wanted.segments, _READS_AT_ONCE)
         return found
+
+
+async def _stragglers(calls: set[asyncio.Task[None]]) -> set[asyncio.Task[None]]:
+    """Wait for the others."""
+    clock, waiting = asyncio.get_running_loop().time, calls
+    began = clock()
+    while 2 * len(waiting) > len(calls):
+        done, waiting = await asyncio.wait(
+            waiting, timeout=_SILENCE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+        )
+        if not done:
+            return waiting
+    done, waiting = await asyncio.wait(calls, timeout=max(_WAIT_SECONDS, _TIMES_SLOWER * (clock() - began)))
+    for call in done:
+        call.result()
+    return waiting

@@ -1,33 +1,38 @@
 """Finding out what a stored segment claims. Format 2 stores only what they can be worked out from."""
 
+from contextlib import suppress
 from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.errors import Unavailable
 from hedgerow.format.claims import SLOTS, Claims, claim_ids, decode_words, pack_claims
 from hedgerow.format.records import Store
 from hedgerow.format.segment import Header, Segment, claimed_column, pages_span, unpack_claims
-from hedgerow.storage.objects import Bytes, Damaged, Objects, matches
+from hedgerow.storage.gathering import Get
+from hedgerow.storage.objects import Bytes, Damaged, Span, matches
 from hedgerow.util.tasks import offload
 
+_SMALL_BYTES = 16 << 10
 
-async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
+
+async def read(get: Get, store: Store, segment: Segment) -> Claims:
     """All of them, in the order of their positions."""
     if segment.stores_claims:
-        return unpack_claims(segment, await read_packed(objects, store, segment, range(SLOTS)))
+        return unpack_claims(segment, await read_packed(get, store, segment, range(SLOTS)))
     if not segment.claims_ids:
         assert segment.producer
-        return decode_words(segment.producer, await objects.get(segment.object, segment.words_span()))
-    is_rows = segment.producer is None
-    header = Header.decode(await objects.get(segment.object, segment.header_span()))
+        return decode_words(segment.producer, await get(segment.object, segment.words_span()))
+    is_rows, get = segment.producer is None, await _in_one_read(get, segment)
+    header = Header.decode(await get(segment.object, segment.header_span()))
     column = header.columns[claimed_column(header.columns) or ""]
     span = pages_span(
         [(*ends, sum) for ends, sum in zip(pairwise(column.offsets), column.checksums, strict=True)],
         segment.likely_bytes,
     )
-    data = memoryview(await objects.get(segment.object, span))
+    data = memoryview(await get(segment.object, span))
     pages = [
         (*positions, data[start - span.offset : stop - span.offset])
         for positions, (start, stop) in zip(pairwise(column.starts), pairwise(column.offsets), strict=True)
@@ -41,12 +46,25 @@ async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
     return await offload(column.data_bytes, hash_ids)
 
 
-async def read_packed(objects: Objects, store: Store, segment: Segment, slots: range) -> Bytes:
+async def _in_one_read(get: Get, segment: Segment) -> Get:
+    """A second read would cost more than the rest of a small object, unless that is damaged."""
+
+    async def cut(name: str, span: Span | None = None) -> Bytes:
+        return whole[span.offset : span.offset + span.length] if span else whole
+
+    if segment.likely_bytes <= _SMALL_BYTES:
+        with suppress(Unavailable):
+            whole = await get(segment.object)
+            return cut
+    return get
+
+
+async def read_packed(get: Get, store: Store, segment: Segment, slots: range) -> Bytes:
     """Those in these slots, packed."""
     span = segment.claims_span(slots)
     if segment.stores_claims:
-        return await objects.get(segment.object, span._replace(offset=segment.claims_offset + span.offset))
-    packed = pack_claims(await read(objects, store, segment))[0][span.offset : span.offset + span.length]
+        return await get(segment.object, span._replace(offset=segment.claims_offset + span.offset))
+    packed = pack_claims(await read(get, store, segment))[0][span.offset : span.offset + span.length]
     if not matches(segment.object, span, packed):
         raise Damaged(f"the object {segment.object} does not make the claims that the log has for it")
     return packed

@@ -14,6 +14,7 @@ from hedgerow.format.claims import Claims
 from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
+from hedgerow.storage.gathering import gathered
 from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.util.tasks import Cache, map_limited
@@ -47,6 +48,7 @@ class Log:
     ) -> None:
         self._refs = refs
         self._objects = objects
+        self._get_together = gathered(objects)
         self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
         self._pages = LogPages(refs, objects, cache_bytes // 2)
         self._upstream = upstream
@@ -132,11 +134,11 @@ class Log:
         return found, wanted
 
     async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
-        return await claims.read_packed(self._objects, await self._secrets(), segment, slots)
+        return await claims.read_packed(self._get_together, await self._secrets(), segment, slots)
 
     async def all_claims(self, segment: Segment) -> Claims:
         """In the order of their positions."""
-        return await claims.read(self._objects, await self._secrets(), segment)
+        return await claims.read(self._objects.get, await self._secrets(), segment)
 
     async def is_lost(self, segment: Segment) -> bool:
         """Whether all who might hold its object have answered, and none has an intact copy."""
