@@ -106,6 +106,14 @@ class Rig:
             keeper.cancel()
             await asyncio.wait([keeper])
             await listener.close()
+            await self._seen_to_close(f"blobs on {name}")
+
+    async def _seen_to_close(self, label):
+        """A process takes long to start again. Here it could be back within one turn, before its callers knew."""
+        links = [link for peers in self._peers for link in peers._links.values() if link._label == label]
+        async with asyncio.timeout(10):
+            while any(link._connection for link in links):
+                await asyncio.sleep(0)
 
     async def close(self):
         await asyncio.gather(*map(self.stop, list(self._running)))

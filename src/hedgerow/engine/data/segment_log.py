@@ -2,6 +2,7 @@
 
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable
+from functools import cached_property
 from typing import TypeAlias
 
 import msgspec
@@ -14,7 +15,7 @@ from hedgerow.format.claims import Claims
 from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.gathering import gathered
+from hedgerow.storage.gathering import Get, gathered
 from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.util.tasks import Cache, map_limited
@@ -48,7 +49,6 @@ class Log:
     ) -> None:
         self._refs = refs
         self._objects = objects
-        self._get_together = gathered(objects)
         self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
         self._pages = LogPages(refs, objects, cache_bytes // 2)
         self._upstream = upstream
@@ -132,6 +132,10 @@ class Log:
             found |= await self._pages.read(few)
             wanted = {index: some for index, some in wanted.items() if not all(map(found.get, some))}
         return found, wanted
+
+    @cached_property
+    def _get_together(self) -> Get:
+        return gathered(self._objects)
 
     async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
         return await claims.read_packed(self._get_together, await self._secrets(), segment, slots)
