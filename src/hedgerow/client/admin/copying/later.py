@@ -21,12 +21,20 @@ from hedgerow.client.admin.copying.ids import (
     known,
     read,
     removed,
+    revised,
     shown,
     with_one_payload,
     withdrawn,
 )
 from hedgerow.client.admin.copying.scratch import Scratch
-from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, odd_columns, row_columns
+from hedgerow.client.admin.copying.writing import (
+    Writer,
+    by_owner,
+    in_steps,
+    measures,
+    odd_columns,
+    row_columns,
+)
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.errors import Conflict
 
@@ -60,7 +68,8 @@ class LaterCopy:
         for base in self._bases:
             for column in filter(None, base.replaced):
                 self._repeat(base.twin, column, with_one_payload(base.twin, self._pin, base.replaced[column]))
-        self._work.free_columns()  # Hidden values may have returned with their rows.
+        self._work.free_keys()
+        self._work.free_row_columns()
         self._put_in_order()
         self._write_values(rows)
         self._work.declare_columns()
@@ -75,6 +84,7 @@ class LaterCopy:
         side.merge(start, "into")
         for each in self._work, side:
             self._take_away(each)
+            each.free_key_types()
         while True:
             try:
                 return self._work.merge(side.branch.name, "into")
@@ -106,14 +116,15 @@ class LaterCopy:
         again = self._withdrawn & removed(head)
         writer.remove((lost - reverted) | (again - withdrawn(head, again)), withdraws=True)
         writer.remove(reverted, withdraws=False)
-        writer.free_columns()
+        writer.free_row_columns()
 
     def _write_rows(self, ids: Ids, writer: Writer) -> bool:
         """Returns whether any differed."""
         pin, columns = self._pin, row_columns(self._pin)
         if any(set(odd_columns(base.twin, pin)).intersection(columns) for base in self._bases):
             ids = Ids.of(pin.scan(["id"]))  # Freeing that column has emptied it in rows that are in no diff.
-        differing, _ = compare(writer.head(), pin, ids)
+        differing, _ = compare(head := writer.head(), pin, ids)
+        columns += [name for name in measures(pin) if name not in odd_columns(head, pin)]
         self._done = max(pin.count() - len(differing), 0)
         for rows in in_steps(read(pin, differing, columns)):
             try:
@@ -148,7 +159,9 @@ class LaterCopy:
         head, groups = self._work.head(), dict[str, tuple[Ids, list[str]]]()
         for column, ids in asked.items():
             differing, lacking = compare(head, self._pin, ids, column)
-            self._work.detach(column, lacking)
+            # A value that the sender took back arrives so. But a detach would take those of earlier payloads too.
+            undone = kept_out(self._pin, head, differing, column) if head.count(column) else NONE
+            self._work.detach(column, lacking | (undone - revised(head, undone)))
             groups.setdefault(differing.digest(), (differing, []))[1].append(column)
         for ids, group in groups.values():
             for columns in by_owner(group):

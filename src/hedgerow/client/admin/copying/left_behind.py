@@ -3,10 +3,13 @@
 from collections.abc import Collection
 from dataclasses import dataclass
 
+import pyarrow.compute as pc
+
 from hedgerow.api.outcomes import RefInfo
 from hedgerow.client.admin.copying.ids import Ids, removed, shown, withdrawn
-from hedgerow.client.admin.copying.twins import Twin, noted
+from hedgerow.client.admin.copying.twins import Twin
 from hedgerow.client.snapshot import Snapshot
+from hedgerow.client.store import Store
 
 _MOST_NAMED = 20
 
@@ -26,7 +29,7 @@ class LeftBehind(UserWarning):
     def __str__(self) -> str:
         return (
             f"the copy {self.copy} is pinned and can be read, but it left behind {self.brief(_MOST_NAMED)}, which "
-            f"other copied pins there show, such as {self.shown_by!r}. A merge of the copy removes none of them, so "
+            f"other pins there show, such as {self.shown_by!r}. A merge of the copy removes none of them, so "
             "remove them there too"
         )
 
@@ -40,13 +43,21 @@ def find(
 ) -> LeftBehind | None:
     """The store that receives is told no id: its pins are read, or their twins are asked."""
     ours, found = {twin.theirs: twin.ours for twin in twins}, dict[str, str]()
+    last = None
     for ref in theirs if lacking else ():
         if ref.head in ours:
             ids = shown(Snapshot(pin.session, ours[ref.head]), lacking)
-        elif noted(ref):
-            ids = Ids.of(Snapshot(copied.session, ref.head).scan(["id"])) & lacking
         else:
-            continue
+            ids, last = _new_in(snapshot := Snapshot(copied.session, ref.head), last, lacking), snapshot
         found |= dict.fromkeys(ids.array.to_pylist(), ref.name)
     copy = f"{name!r} in {copied.session.target!r}"
     return LeftBehind(copy, sorted(found), found[min(found)]) if found else None
+
+
+def _new_in(pin: Snapshot, read: Snapshot | None, ids: Ids) -> Ids:
+    """Those that it shows, and a pin that was `read` already does not. So many similar pins cost one scan."""
+    wanted = pc.field("id").isin(ids.array)
+    if read is None:
+        return Ids.of(batch.filter(wanted) for batch in pin.scan(["id"]))
+    wanted &= pc.field("change") == "added"
+    return Ids.of(batch.filter(wanted) for batch in Store(pin.session).diff(read.id, pin.id))

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.client.admin.copying.pasts import commit_at
-from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, row_columns
+from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, measures, row_columns
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch
 
@@ -22,7 +22,7 @@ def write(pin: Snapshot, branch: Branch, message: str, progress: Callable[[int],
     step = int(found[1]) if found else 0
     writer(step).declare_columns()
     for table in in_steps(pin.scan(start=step)):
-        writer(step).put(table.select(row_columns(pin)))
+        writer(step).put(table.select(row_columns(pin) + measures(pin)))
         for columns in by_owner(pin.keys()):
             for present in _present(pin, table, columns):
                 writer(step).attach(present)

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api import limits
-from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
+from hedgerow.api.column_names import MEASURES, SUPERSEDES, is_key_column, key_column, producer_and_key
 from hedgerow.client.admin.copying.ids import Ids
 from hedgerow.client.op_ids import signed
 from hedgerow.client.snapshot import Snapshot
@@ -35,7 +35,7 @@ class Writer:
         self._send(messages.Merge, source, self.branch.name, prefer)
 
     def put(self, rows: pa.Table) -> None:
-        """Whole rows, at the end of the scan. A branch may have more columns than one write."""
+        """Whole rows with any `measures`, at the end of the scan. A branch may have more columns than one write."""
         if rows.num_columns > limits.MAX_COLUMNS:
             rows = rows.select([name for name in rows.column_names if rows[name].null_count < len(rows)])
         if rows.num_columns > limits.MAX_COLUMNS and len(rows) > 1:
@@ -43,6 +43,11 @@ class Writer:
             self.put(rows[len(rows) // 2 :])
         else:
             how = dict.fromkeys(["are_whole", "restore", "moves"], self.overwrites)
+            for column in filter(is_key_column, rows.column_names):
+                rows, how["is_measured"] = (
+                    rows.append_column(column + SUPERSEDES, pa.repeat(False, len(rows))),
+                    True,
+                )
             self._send(messages.ImportRows, self.branch.name, data=rows, **how)
 
     def attach(self, table: pa.Table) -> None:
@@ -67,11 +72,22 @@ class Writer:
         self.attach(pa.schema({"id": pa.string(), column: pa.null()}).empty_table())
         self.detach(column, ids)
 
-    def free_columns(self) -> None:
-        """Takes away those that the pin lacks, or has in a type which they cannot widen to."""
-        odd = odd_columns(head := self.head(), self.pin)
-        for column in filter(is_key_column, odd):
+    def free_keys(self) -> None:
+        """Takes away those that the pin lacks, or has in a type which they cannot widen to.
+
+        Call it once the rows are the pin's. A value that is hidden by then may have been detached by nobody, and stays.
+        """
+        for column in filter(is_key_column, odd_columns(head := self.head(), self.pin)):
+            self.detach(column, Ids.of(head.scan(["id"])) - Ids.of(head.missing(*producer_and_key(column))))
+        self.free_key_types()
+
+    def free_key_types(self) -> None:
+        """The same with their hidden values, which alone frees a type that is only declared."""
+        for column in filter(is_key_column, odd_columns(self.head(), self.pin)):
             self.detach(column, None)
+
+    def free_row_columns(self) -> None:
+        odd = odd_columns(head := self.head(), self.pin)
         if not all(map(is_key_column, odd)):
             for rows in in_steps(head.scan([each for each in row_columns(head) if each not in odd])):
                 self.put(rows)
@@ -92,6 +108,11 @@ class Writer:
 
 def row_columns(snapshot: Snapshot) -> list[str]:
     return [name for name in snapshot.schema.names if not is_key_column(name)]
+
+
+def measures(pin: Snapshot) -> list[str]:
+    """The keys that travel with their rows, so that a revert leaves them as it does an import's."""
+    return [name for name in MEASURES if pin.count(name)]
 
 
 def odd_columns(snapshot: Snapshot, pin: Snapshot) -> list[str]:
