@@ -11,4 +11,6 @@ It is a race: one of two runs of three batches died so. The script uses 5 s, a t
 **Cause.** The threads that read ahead, save and send heartbeats begin a call just as `fn` starts, and then get no turn. Their deadlines pass meanwhile, so `Connection._check` and `Session.exchange` give up without one more try.
 Time in which the client itself could not run counts against the store.
 
-**Open.** [The script](scripts/enrich_dies_if_fn_holds_the_interpreter_past_the_timeout.py) shows it.
+**Fix.** A background call that times out while `fn` ran is made again. The commit, in the caller's thread, still ends a run whose store is down.
+
+**Test.** `test_calls_that_time_out_while_fn_runs_end_no_run` in `tests/enrich/test_enrich_goes_on.py`. [The script](scripts/enrich_dies_if_fn_holds_the_interpreter_past_the_timeout.py) first showed it.

@@ -9,4 +9,6 @@ If it then raises for one sample, the others are given again as `fn` left them, 
 
 **Cause.** `Computer._try` gives `fn` the batch's own buffers, and then takes the rows of each retry from the same table.
 
-**Open.** [The script](scripts/enrich_retries_on_inputs_that_fn_has_changed.py) shows it.
+**Fix.** Each call of `fn` gets its own copy. **Cost:** one more copy of each batch in memory.
+
+**Test.** `test_a_retry_gets_the_inputs_as_they_were` in `tests/enrich/test_enrich_goes_on.py`. [The script](scripts/enrich_retries_on_inputs_that_fn_has_changed.py) first showed it.

@@ -9,4 +9,6 @@ So `enrich --workers 3` ends with a timeout, with no fault. The script shortens 
 
 **Cause.** The worker starts `fn` on the next batch while another thread commits the last. If `fn` takes the lock in the middle of that SQLite transaction, it stays open until `fn` returns.
 
-**Open.** [The script](scripts/fn_that_holds_the_interpreter_locks_a_folder.py) shows it.
+**Fix.** No commit runs beside `fn` any more: see [no deposits](../no-deposits.md).
+
+**Test.** `test_fn_gets_a_batch_only_once_the_last_is_committed` in `tests/enrich/test_enrich_results.py`. [The script](scripts/fn_that_holds_the_interpreter_locks_a_folder.py) first showed it.

@@ -1,13 +1,17 @@
 """Only bad samples are given up, and nothing else ends a run."""
 
+import ctypes
 import subprocess
 import sys
+import threading
 
+import numpy as np
 import pytest
 from enrich_rig import assert_doubled, double, environment, ids, load, missing, once
 from test_enrich_rules import JOB, Worker, World
 
-from hedgerow import EnrichmentFailed, NotFound
+from hedgerow import EnrichmentFailed, NotFound, Unavailable
+from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import Sync
 
 SOUND = {131, 197, 263}
@@ -95,3 +99,33 @@ def test_the_command_gets_through_a_stretch_of_deadly_samples(store, address, n,
     done = subprocess.run(command, env=environment(address, tmp_path), capture_output=True, text=True)
     assert "fn failed on 5 of the samples" in done.stderr
     assert missing(store, n.main) == ids(5)
+
+
+def test_a_retry_gets_the_inputs_as_they_were(store, n):
+    def fn(rows):
+        x = rows["x"].chunk(0)
+        shared = np.ctypeslib.as_array((ctypes.c_int64 * len(x)).from_address(x.buffers()[1].address))
+        shared *= 2
+        if ids(1, 3)[0] in rows["id"].to_pylist():
+            raise ValueError("bad")
+        return {"id": rows["id"], "y": shared.copy()}
+
+    load(store, n.main, 10)
+    assert failures(store, n.main, ["y"], fn) == 1
+    assert_doubled(store, n.main, but=ids(1, 3))
+
+
+def test_calls_that_time_out_while_fn_runs_end_no_run(store, n, monkeypatch):
+    """As they do if `fn` holds the interpreter's lock for longer than the timeout."""
+    load(store, n.main, 20)
+    exchange, is_in_fn, has_failed = Session.exchange, threading.Event(), threading.Event()
+
+    def late(session, request, data=None):
+        if is_in_fn.is_set():
+            has_failed.set()
+            raise Unavailable("no answer")
+        return exchange(session, request, data)
+
+    monkeypatch.setattr(Session, "exchange", late)
+    fn = once(lambda: (is_in_fn.set(), has_failed.wait(), is_in_fn.clear()))
+    assert store.enrich(n.main, "p", ["y"], fn, batch_size=10).committed == 20

@@ -136,7 +136,7 @@ def test_many_commits_take_one_diff_and_send_their_net_change(stores, diffed, wr
         )
     del diffed[:], written[:]
     send(lab, "next", laptop)
-    assert (diffed, written) == ([60], [("Attach", 30)])
+    assert (diffed, written) == ([60], [("Detach", 30), ("Detach", 30), ("Attach", 30)])
 
 
 def test_a_slow_jobs_rows_move_only_those_behind_them(stores, written):

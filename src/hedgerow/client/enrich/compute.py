@@ -1,13 +1,14 @@
 """Calling `fn`: checking what it returns, and isolating the samples on which it raises."""
 
 import signal
+import time
 import traceback
 import warnings
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +17,9 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.client.tables import as_table, index_names
 from hedgerow.enrich.protocol import MAX_ERROR_NAME
-from hedgerow.errors import InvalidInput
+from hedgerow.errors import InvalidInput, Unavailable
+
+T = TypeVar("T")
 
 PROBES = 16
 """Until `fn` has worked once, a batch on which it raises is tried on only this many samples."""
@@ -24,6 +27,7 @@ MAX_FAILURES_IN_A_ROW = 48
 _MOST_PATIENCE = 1 << 16
 _REASON_CHARACTERS = 300
 _NAMED = 5
+_PAUSE_SECONDS = 0.1
 
 
 @dataclass
@@ -61,6 +65,8 @@ class Computer:
         self._earlier_stops = earlier_stops
         self._patience = MAX_FAILURES_IN_A_ROW
         self._known_good: pa.Table | None = None
+        self._crossings = 0
+        """How often `fn` was entered or left."""
 
     def compute(self, rows: pa.Table) -> Computed:
         out = Computed()
@@ -78,6 +84,26 @@ class Computer:
             self._bisect(rows, left.tolist(), out)
         return out
 
+    def beside(self, ask: Callable[[], T]) -> T:
+        """Ask the store from another thread. Time runs out only outside `fn`, which may hold the interpreter's lock."""
+        while True:
+            before = self._crossings
+            try:
+                return ask()
+            except Unavailable:
+                if before == self._crossings and before % 2 == 0:
+                    raise
+            time.sleep(_PAUSE_SECONDS)
+
+    def _call(self, rows: pa.Table) -> Any:
+        """`fn` gets a copy, since it may write to the buffers, and be given the same rows again."""
+        copy = _copied(rows)
+        self._crossings += 1
+        try:
+            return self._fn(copy)
+        finally:
+            self._crossings += 1
+
     def _bisect(self, rows: pa.Table, positions: list[int], out: Computed) -> None:
         for half in positions[: len(positions) // 2], positions[len(positions) // 2 :]:
             if half and not self._try(rows, half, out) and len(half) > 1:
@@ -90,7 +116,7 @@ class Computer:
             return True
         given = rows if len(positions) == len(rows) else rows.take(positions)
         try:
-            result = self._fn(given)
+            result = self._call(given)
         except BaseException as error:
             if _is_a_signals(error):
                 raise
@@ -112,7 +138,7 @@ class Computer:
         samples = self._managed() if self._known_good is None else [self._known_good]
         for good in samples:
             try:
-                self._fn(good)
+                self._call(good)
             except BaseException as error:
                 if _is_a_signals(error):
                     raise
@@ -154,8 +180,12 @@ def checked(result: Any, ids: pa.ChunkedArray, keys: Sequence[str]) -> pa.Table:
     _refuse_differences("columns", ["id", *keys], table.column_names)
     if not table["id"].equals(ids) and not (table["id"].type == ids.type and _is_shuffle(table["id"], ids)):
         _refuse_differences("ids", ids.to_pylist(), table["id"].to_pylist())
+    return _copied(table.select(["id", *keys]))
+
+
+def _copied(table: pa.Table) -> pa.Table:
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, (table := table.select(["id", *keys])).schema) as writer:
+    with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return pa.ipc.open_stream(sink.getvalue()).read_all()
 

@@ -4,6 +4,7 @@ import random
 import threading
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from time import monotonic
 from types import TracebackType
 from typing import Literal
@@ -11,6 +12,7 @@ from typing import Literal
 from msgspec import structs
 
 from hedgerow.client.enrich import heartbeat_proxy
+from hedgerow.client.enrich.compute import Computer
 from hedgerow.client.enrich.order import Life
 from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import (
@@ -33,10 +35,13 @@ _LEAVE_SECONDS = 3.0
 
 
 class Link:
-    def __init__(self, session: Session, job: Job, start: Scope, batch_size: int, life: Life) -> None:
+    def __init__(
+        self, session: Session, job: Job, start: Scope, batch_size: int, life: Life, computer: Computer
+    ) -> None:
         self.verdict: Verdict | None = None
         self.has_ended_pass = False
         self._session = session
+        self._beside_fn = computer.beside
         self._last = Sync(job, life.name, start, 0, [], batch_size=batch_size, succeeds=life.succeeds)
         self._current: Scope | None = start
         self._changed = threading.Condition()
@@ -100,8 +105,8 @@ class Link:
                     if self._closed:
                         return
                     sent, message = monotonic(), self._message()
-                reply = self._session.call(message)
-                self._accept(message, reply)
+                reply = self._beside_fn(partial(self._session.call, message))
+                self._beside_fn(partial(self._accept, message, reply))
                 if message.want and not reply.task and not reply.verdict:
                     due = sent + poll_seconds * random.uniform(0.8, 1)
                     longest = min(HEARTBEAT_SECONDS, 0.2 + reply.workers * _POLL_SECONDS_PER_WORKER)

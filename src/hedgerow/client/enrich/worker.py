@@ -7,6 +7,7 @@ import threading
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -100,13 +101,13 @@ class _Worker:
                 )
         self._tested = self._filter.columns if self._filter else []
         self._inputs = list(dict.fromkeys(self._columns + self._tested))
-        self._link = Link(snapshot.session, job, start, order.batch_size, order.life)
         self._computer = Computer(
             lambda rows: key_types.with_own_integers(order.fn(rows), order.key_types),
             job.keys,
             self._managed,
             self._session.call(protocol.GetStops(job)),
         )
+        self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
         self._repeats = Counter[str]()
 
@@ -156,15 +157,19 @@ class _Worker:
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
         while task := self._link.take(elsewhere=self._is_in_doubt()):
-            if isinstance(task, Survey) and task.of_stale:
-                self._link.finish(self._survey_stale(task))
-            elif isinstance(task, Survey):
-                self._link.finish(self._recount(task) if task.recounts else self._survey(task))
-            elif len((loaded := self._read_gaps(task.id, task.samples)).rows):
-                return loaded
-            else:
-                self._link.finish(Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped))
+            if isinstance(outcome := self._computer.beside(partial(self._begin, task)), _Loaded):
+                return outcome
+            self._link.finish(outcome)
         return None
+
+    def _begin(self, task: protocol.Task) -> _Loaded | Done:
+        if isinstance(task, Survey) and task.of_stale:
+            return self._survey_stale(task)
+        if isinstance(task, Survey):
+            return self._recount(task) if task.recounts else self._survey(task)
+        if len((loaded := self._read_gaps(task.id, task.samples)).rows):
+            return loaded
+        return Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped)
 
     def _is_in_doubt(self) -> bool:
         return bool(self._computer.streak) or (self._order.life.is_doubted and not self._computed)

@@ -7,7 +7,7 @@ import pyarrow.compute as pc
 
 from hedgerow.api.outcomes import RefInfo
 from hedgerow.client.admin.copying.ids import Ids, removed, shown, withdrawn
-from hedgerow.client.admin.copying.twins import Twin
+from hedgerow.client.admin.copying.twins import Twin, noted
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 
@@ -39,16 +39,24 @@ def unsent(pin: Snapshot, copied: Snapshot) -> Ids:
 
 
 def find(
-    pin: Snapshot, copied: Snapshot, lacking: Ids, name: str, theirs: Collection[RefInfo], twins: list[Twin]
+    pin: Snapshot,
+    copied: Snapshot,
+    lacking: Ids,
+    name: str,
+    pins: tuple[Collection[RefInfo], Collection[RefInfo]],
+    twins: list[Twin],
 ) -> LeftBehind | None:
-    """The store that receives is told no id: its pins are read, or their twins are asked."""
+    """`pins` are those of each store. The one that receives is told no id: its pins are read, or their twins asked."""
     ours, found = {twin.theirs: twin.ours for twin in twins}, dict[str, str]()
-    last = None
-    for ref in theirs if lacking else ():
+    # A copy that came from a third store may hold what any of the receiver's own pins gave away.
+    last, is_relayed = None, any(noted(ref) and ref.head not in ours.values() for ref in pins[0])
+    for ref in pins[1] if lacking else ():
         if ref.head in ours:
             ids = shown(Snapshot(pin.session, ours[ref.head]), lacking)
-        else:
+        elif noted(ref) or is_relayed:
             ids, last = _new_in(snapshot := Snapshot(copied.session, ref.head), last, lacking), snapshot
+        else:
+            continue
         found |= dict.fromkeys(ids.array.to_pylist(), ref.name)
     copy = f"{name!r} in {copied.session.target!r}"
     return LeftBehind(copy, sorted(found), found[min(found)]) if found else None
