@@ -22,7 +22,7 @@ def shows(top: Path, control: bool) -> bool:
     top.chmod(0o2775)
     create = sys.executable, "-m", "hedgerow", "branch", "create", "--store", "store"
     assert run(OWNER, 0o002, *create, "main") == run(MATE, 0o002 if control else 0o077, *create, "job") == 0
-    return any([run(OWNER, 0o002, "cp", how, "store", f"copy{how}") for how in ("-a", "-al")])
+    return sum(run(OWNER, 0o002, "cp", how, "store", f"copy{how}") for how in ("-a", "-al")) > 0
 
 
 if __name__ == "__main__":
