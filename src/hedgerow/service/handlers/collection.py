@@ -23,6 +23,7 @@ T = TypeVar("T")
 _POLL_SECONDS = 0.5
 _KEPT_SECONDS = 60
 _TRIES = 4
+_MOST_OUTAGES = 100
 _NAMED_OP_IDS = 20
 _LONGEST_PAUSE_SECONDS = 5
 
@@ -93,7 +94,7 @@ async def _poll(
     key = id(engine), request
     if key not in _jobs:
         outages: list[Unavailable] = []
-        job = spawn(_persist(work, outages))
+        job = spawn(_persist(engine, work, outages))
         job.add_done_callback(lambda _: job.get_loop().call_later(_KEPT_SECONDS, _jobs.pop, key, None))
         _jobs[key] = job, outages
     job, outages = _jobs[key]
@@ -102,17 +103,38 @@ async def _poll(
         _jobs.pop(key, None)
         return job.result()
     if outages:
-        await engine.refs.get(records.STORE)
-        await probe(engine.objects)
-        if isinstance(outages[-1], Unanswered):
-            await engine.index.lacking()  # It asks every part.
+        await _reach(engine, outages[-1])
     return None
 
 
-async def _persist(work: Callable[[], Coroutine[Any, Any, T]], outages: list[Unavailable]) -> T | Failure:
-    """An outage is borne for a while. An object that is gone will hardly come back."""
+async def _reach(engine: Engine, outage: Unavailable) -> None:
+    await engine.refs.get(records.STORE)
+    await probe(engine.objects)
+    if isinstance(outage, Unanswered):
+        await engine.index.lacking()  # It asks every part.
+
+
+async def _outlasts(engine: Engine, outage: Unavailable) -> bool | None:
+    """Whether what was out of reach comes back in time, or None if all can be reached."""
     now = asyncio.get_running_loop().time
-    tries, deadline = 0, math.inf
+    deadline, was_out = now() + messages.OUTAGE_SECONDS, None
+    while True:
+        try:
+            await _reach(engine, outage)
+            return was_out
+        except Unavailable:
+            if now() >= deadline:
+                return False
+        was_out = True
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+async def _persist(
+    engine: Engine, work: Callable[[], Coroutine[Any, Any, T]], outages: list[Unavailable]
+) -> T | Failure:
+    """Each outage is borne for a while. An object that is gone will hardly come back."""
+    now = asyncio.get_running_loop().time
+    tries, deadline, outlasted = 0, math.inf, 0
     while True:
         try:
             return await work()
@@ -122,4 +144,8 @@ async def _persist(work: Callable[[], Coroutine[Any, Any, T]], outages: list[Una
                 return Failure.of(error)
             if not isinstance(error, Lost):
                 outages.append(error)
+                if (is_over := await _outlasts(engine, error)) is False:
+                    return Failure.of(error)
+                if is_over and (outlasted := outlasted + 1) <= _MOST_OUTAGES:
+                    tries, deadline = 0, math.inf
         await asyncio.sleep(min(2**tries - 1, _LONGEST_PAUSE_SECONDS))
