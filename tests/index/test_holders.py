@@ -279,3 +279,13 @@ def test_holders_do_not_repeat_the_work_of_helpers_that_are_all_slow(simulate):
         assert network.fetches == 60
 
     simulate(story, zones=(1, 1, 1))
+
+
+def test_an_index_folder_that_was_deleted_is_made_again(simulate):
+    async def story(network):
+        shutil.rmtree((folder := network.holding("a0").folder).parent)
+        await network.work([network.front()])
+        await asyncio.sleep(5)
+        assert network.holding("a0").shard.offer() and folder.is_dir()
+
+    simulate(story, zones=(1, 1))

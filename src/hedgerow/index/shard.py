@@ -242,8 +242,11 @@ class Shard(Index):
             self._retry_lost_at = monotonic() + _LOST_RETRY_SECONDS
 
     def _make_folder(self) -> None:
-        """Only once: that it has been deleted tells other processes of a new history."""
-        if not self._has_made_folder:
+        """Where processes share it, only once: that it has been deleted tells the others of a new history."""
+        if self._has_made_folder and self._is_lasting:
+            for folder in self._folder.parent, self._folder:
+                folder.mkdir(exist_ok=True)
+        elif not self._has_made_folder:
             self._folder.mkdir(parents=True, exist_ok=True)
             self._has_made_folder = True
 
@@ -258,6 +261,8 @@ class Shard(Index):
             except OSError as error:
                 logger.warning("the index cannot write its files: %s", error)
                 await asyncio.sleep(1)
+                with suppress(OSError):
+                    self._make_folder()
 
         task = self._jobs.get(job.__name__)
         if task is None or task.done():
