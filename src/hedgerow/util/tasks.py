@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, 
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from hedgerow.util import room
+
 T = TypeVar("T")
 U = TypeVar("U")
 
@@ -26,6 +28,13 @@ def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
     for task in tasks:
         if not task.cancel() and not task.cancelled():
             task.exception()  # Otherwise asyncio logs its failure as unnoticed.
+
+
+def drop_frames(error: BaseException | None) -> None:
+    """A future's error is in a cycle with the frames that it passed, which would keep their payloads alive."""
+    while error and error.__traceback__:
+        error.__traceback__ = None
+        error = error.__cause__ or error.__context__
 
 
 async def finish(tasks: Sequence[asyncio.Task[Any]]) -> None:
@@ -128,6 +137,7 @@ class Batcher(Generic[T, U]):
         return await asyncio.shield(answer)
 
     async def _run(self) -> None:
+        room.keeper.set(None)
         try:
             while batch := self._waiting:
                 self._waiting = []
@@ -173,6 +183,7 @@ class Cache(Generic[T]):
             return value
 
         async def fill() -> T:
+            room.keeper.set(None)
             try:
                 value, size_bytes = await fetch()
             finally:

@@ -13,6 +13,8 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import TypeVar
 
+from aiohttp.abc import AbstractResolver, ResolveResult
+
 P = TypeVar("P", bound=asyncio.Protocol)
 
 _look_ups: dict[str, Future[list[str]]] = {}
@@ -43,6 +45,28 @@ async def addresses(host: str) -> list[str]:
         threading.Thread(target=_resolve, args=(host, look_up), daemon=True).start()
         _look_ups[host] = look_up
     return await asyncio.wrap_future(look_up)
+
+
+class Resolver(AbstractResolver):
+    """`addresses`, for aiohttp."""
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        return [
+            ResolveResult(
+                hostname=host,
+                host=address,
+                port=port,
+                family=socket.AF_INET6 if ":" in address else socket.AF_INET,
+                proto=0,
+                flags=socket.AI_NUMERICHOST,
+            )
+            for address in await addresses(host)
+        ]
+
+    async def close(self) -> None:
+        pass
 
 
 def _resolve(host: str, look_up: Future[list[str]]) -> None:

@@ -16,7 +16,7 @@ from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
-from hedgerow.util.tasks import spawn
+from hedgerow.util.tasks import drop_frames, spawn
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Body]]
 Hint: TypeAlias = Callable[[bytes], None]
@@ -149,6 +149,7 @@ class _Caller(Framed):
             self.send(Kind.ANSWER, number, body=await listener.handlers[method](body))
         except Exception as error:
             self._reply(number, failure(method, error))
+            drop_frames(error)
         finally:
             listener.tasks -= 1
             listener.held_bytes -= len(body)

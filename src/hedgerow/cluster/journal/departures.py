@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+from hedgerow.cluster.calls.dialling import dial
 from hedgerow.cluster.settings.config import Node
 
 _KNOCK_SECONDS = 1.0
@@ -16,8 +17,8 @@ async def has_ended(node: Node, silent_seconds: float) -> bool:
     with suppress(OSError):
         try:
             async with asyncio.timeout(_KNOCK_SECONDS):
-                _, writer = await asyncio.open_connection(node.host, port)
+                transport, _ = await dial(asyncio.Protocol, node.host, port)
         except ConnectionRefusedError:
             return True
-        writer.close()
+        transport.close()
     return False

@@ -26,7 +26,7 @@ from hedgerow.storage.coding.keys import Held, key_of
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.objects import Bytes, epoch_of
 from hedgerow.storage.securing import is_again
-from hedgerow.util.tasks import abandon, offload, spawn
+from hedgerow.util.tasks import abandon, drop_frames, offload, spawn
 
 BACKLOG_BYTES = 48 << 20
 BACKLOG_SECONDS = 1.0
@@ -112,6 +112,8 @@ class Writer:
                 taken.check(since)
             except Exception as error:
                 copy.set_exception(error)
+                if isinstance(error, Unavailable):
+                    drop_frames(error)
             else:
                 copy.set_result(node)
             self.load.end(node, began, size_of(parts), share)
