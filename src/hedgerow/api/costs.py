@@ -16,7 +16,9 @@ DATA_BYTES = MAX_WRITE_BYTES
 
 _SMALL_WRITE_BYTES = 4 << 20
 _LOOKUP_ROWS = 32
-_COPIES = 3
+_ROW_BYTES = 64
+"""For the claims and indexes of a row, however short it is."""
+COPIES = 3
 """Data is held as it came, in canonical form, and as it is stored."""
 
 
@@ -27,8 +29,9 @@ class Cost(NamedTuple):
 
     def of(self, size_bytes: int, rows: int = 0) -> tuple[RequestClass, int]:
         """The class and the memory of a request of this size. Large ones leave the classes of the quick."""
+        memory_bytes = max(COPIES * size_bytes, _ROW_BYTES * rows)
         if self.request_class == "write" and size_bytes > _SMALL_WRITE_BYTES:
-            return "upload", _COPIES * size_bytes
+            return "upload", memory_bytes
         if self.request_class == "lookup" and rows > _LOOKUP_ROWS:
-            return "scan", _COPIES * size_bytes
-        return self.request_class, _COPIES * size_bytes
+            return "scan", memory_bytes
+        return self.request_class, memory_bytes

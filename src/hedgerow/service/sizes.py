@@ -42,7 +42,11 @@ def _weigh(columns: list[tuple[str, pa.ChunkedArray]]) -> int:
     for name, column in columns:
         try:
             column.validate()
-            joins += (column.num_chunks - 1) * _arrays_in(values.logical_type(column.type))
+            joins += (column.num_chunks - 1) * _arrays_in(type := values.logical_type(column.type))
+            if not values.is_flat(type) and (width := values.padding_bytes(type)) > limits.MAX_WRITE_BYTES:
+                raise InvalidInput(
+                    f"one value of its type takes {width:,} bytes, and a write may have {limits.MAX_WRITE_BYTES:,}"
+                )
             for chunk in column.iterchunks():
                 if (room := room - values.expanded_bytes(chunk, room)) < 0:
                     raise InvalidInput(

@@ -7,7 +7,14 @@ from hedgerow.values.assembly import Page, allocate, as_page, assemble
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.conversion import converted
 from hedgerow.values.decimals import as_decimal
-from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
+from hedgerow.values.expansion import (
+    expanded_bytes,
+    fixed_bytes,
+    is_flat,
+    nested_bytes,
+    padding_bytes,
+    varies,
+)
 from hedgerow.values.hashing import (
     Hasher,
     content_names,
@@ -52,6 +59,7 @@ __all__ = [
     "light_pages",
     "logical_type",
     "loose_type_name",
+    "nested_bytes",
     "padding_bytes",
     "read_light_page",
     "reads_otherwise",

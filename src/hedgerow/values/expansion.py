@@ -1,5 +1,6 @@
 """How large an array becomes once its encodings are undone. A few bytes of Arrow data can stand for terabytes."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -28,6 +29,11 @@ def fixed_bytes(t: pa.DataType) -> int:
     if t.num_fields or t in (pa.string(), pa.binary()):
         return 4
     return 1 if types.is_null(t) else max(int(t.bit_width) // 8, 1)
+
+
+def nested_bytes(columns: Iterable[pa.DataType]) -> int:
+    """The `fixed_bytes` of a row, leaving out the plain types, which are all narrow."""
+    return sum([fixed_bytes(t) for t in columns if t.num_fields or isinstance(t, pa.BaseExtensionType)])
 
 
 @lru_cache(4096)

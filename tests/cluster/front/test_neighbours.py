@@ -25,6 +25,7 @@ from hedgerow.cluster.front.admission import SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.service import messages, questions, registry, uploads, wire
+from hedgerow.util import room
 from hedgerow.util.tasks import spawn
 
 MIB = 1 << 20
@@ -365,3 +366,36 @@ async def test_a_crowd_of_stalled_uploads_keeps_little_memory_each(lab, monkeypa
         await asyncio.get_running_loop().sock_sendall(*stalled[-1])
         assert (await lab.answer(stalled[-1][0]))[0] == 200
         assert lab.started[0][2] == PART
+
+
+@on_uvloop
+async def test_one_long_write_keeps_no_other_tokens_large_write_out(lab):
+    write = messages.ImportRows("main", op_id="1")
+    async with lab() as lab:
+        await lab.ask("stuck", write, pa.concat_tables([ROWS] * 2))
+        await until(lambda: lab.started)
+        for token in "aab":
+            assert (await lab.call(token, write, ROWS))[0] == 200
+
+
+@pytest.mark.parametrize("asked", [messages.Get("commit", []), messages.Merge("a", "b", "merge", op_id="1")])
+@on_uvloop
+async def test_small_requests_that_read_much_wait_for_room(lab, monkeypatch, asked):
+    reading = []
+
+    async def serve(engine, coordinator, caller, request, data):
+        if caller.token == "large":
+            for size_bytes in MIB, 8 * MIB, 100 * MIB:
+                await room.wait_for(size_bytes)
+            reading.append(request)
+            await lab.may_end.wait()
+        return None, None
+
+    async with lab() as lab:
+        monkeypatch.setattr(server, "serve", serve)
+        calls = [spawn(lab.call("large", asked)) for _ in range(40)]
+        await until(lambda: len(reading) + sum(gate.waiting for gate in lab.front._gates.values()) == 40)
+        assert len(reading) == 2
+        assert (await lab.call("small", asked))[0] == 200
+        lab.may_end.set()
+        assert {status for status, _ in await asyncio.gather(*calls)} == {200}

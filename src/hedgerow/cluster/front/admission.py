@@ -6,8 +6,11 @@ Turns alone would not help while those inside wait for something slow, so a gate
 
 import asyncio
 from collections import deque
+from typing import Literal, TypeAlias
 
 from hedgerow.api.costs import RequestClass
+
+_Room: TypeAlias = Literal["usual", "spare", "guest"]
 
 _MIB = 1 << 20
 SIZES: dict[RequestClass, tuple[int, int]] = {
@@ -21,12 +24,14 @@ SIZES: dict[RequestClass, tuple[int, int]] = {
     "question": (256, 128 * _MIB),
 }
 """How many requests of each class a front works on at once, and the memory that they may take."""
+GUEST_BYTES: dict[RequestClass, int] = {"upload": 768 * _MIB}
+"""Few large writes fit the spare room. So a token that holds nothing may bring one as a *guest*, at its full cost."""
 
 
 class Gate:
     """A semaphore of bytes. The token that holds the least goes next, and its own requests go in order."""
 
-    def __init__(self, seats: int, capacity_bytes: int) -> None:
+    def __init__(self, seats: int, capacity_bytes: int, guest_bytes: int = 0) -> None:
         self.capacity_bytes = capacity_bytes
         self._least = capacity_bytes // seats
         self._most = capacity_bytes * 3 // 4
@@ -34,6 +39,7 @@ class Gate:
         self._free = capacity_bytes
         self._spare = capacity_bytes // 4
         """What is left of the room beyond the capacity. Those in it delay nobody who waits for the rest."""
+        self._for_guests = guest_bytes
         self._held: dict[str, int] = {}
         self._waiting: dict[str, deque[tuple[Place, asyncio.Future[None]]]] = {}
 
@@ -47,7 +53,7 @@ class Gate:
     def admit_now(self, place: "Place") -> bool:
         if self._waiting or place.weight > self._free:
             return False
-        place.is_spare = False
+        place.room = "usual"
         self.charge(place, place.weight)
         return True
 
@@ -61,7 +67,9 @@ class Gate:
 
     def charge(self, place: "Place", held: int) -> None:
         change, place.held = held - place.held, held
-        if place.is_spare:
+        if place.room == "guest":
+            self._for_guests -= change
+        elif place.room == "spare":
             self._spare -= change
         else:
             self._free -= change
@@ -70,20 +78,29 @@ class Gate:
 
     def admit_waiting(self) -> None:
         while self._waiting:
-            if not self._admit_first(min(self._waiting, key=lambda each: self._held.get(each, 0)), False):
+            if not self._admit_first(min(self._waiting, key=lambda each: self._held.get(each, 0)), "usual"):
                 break
         for token in list(self._waiting):
-            while token in self._waiting and self._admit_first(token, True):
+            while token in self._waiting and self._admit_first(token, "spare"):
+                pass
+            while self._for_guests and token in self._waiting and self._admit_first(token, "guest"):
                 pass
 
-    def _admit_first(self, token: str, is_spare: bool) -> bool:
-        """Whether its first has left the queue. A token gets no more of the spare room than it leaves to others."""
+    def _fits(self, place: "Place", room: _Room) -> bool:
+        """A token gets no more of the spare room than it leaves to others."""
+        held = self._held.get(place.token, 0)
+        if room == "guest":
+            return not held and place.cost_bytes <= self._for_guests
+        return place.weight <= (self._spare - held if room == "spare" else self._free)
+
+    def _admit_first(self, token: str, room: _Room) -> bool:
+        """Whether its first has left the queue."""
         place, turn = (queue := self._waiting[token])[0]
         if not turn.cancelled():
-            if place.weight > (self._spare - self._held.get(token, 0) if is_spare else self._free):
+            if not self._fits(place, room):
                 return False
-            place.is_spare = is_spare
-            self.charge(place, place.weight)
+            place.room = room
+            self.charge(place, place.cost_bytes if room == "guest" else place.weight)
             turn.set_result(None)
         queue.popleft()
         del self._waiting[token]
@@ -95,12 +112,13 @@ class Gate:
 class Place:
     """One request's place at a gate. Whoever makes it must `leave` it in the end, even if its wait was cancelled."""
 
-    __slots__ = ("gate", "held", "is_spare", "token", "weight")
+    __slots__ = ("cost_bytes", "gate", "held", "room", "token", "weight")
 
-    def __init__(self, gate: Gate, token: str, weight: int) -> None:
+    def __init__(self, gate: Gate, token: str, weight: int, cost_bytes: int = 0) -> None:
         self.gate, self.token, self.weight = gate, token, weight
         self.held = 0
-        self.is_spare = False
+        self.cost_bytes = max(cost_bytes, weight)
+        self.room: _Room = "usual"
 
     def keep(self, size_bytes: int) -> None:
         """Hold just this much from now on, which is already in use, and so is not waited for."""

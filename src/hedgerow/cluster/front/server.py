@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
@@ -21,8 +21,9 @@ from hedgerow.api.request import Request
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.front import appetite
 from hedgerow.cluster.front.access import Tokens
-from hedgerow.cluster.front.admission import SIZES, Gate, Place
+from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
@@ -57,6 +58,14 @@ _SMALL_BYTES = 16 << 10
 _QUICK: set[RequestClass] = {"ref", "write", "lookup"}
 _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 """Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
+_SECOND_GATES: dict[RequestClass, str] = {
+    "lookup": "answer",
+    "scan": "answer",
+    "listing": "comparison",
+    "ref": "comparison",
+    "write": "comparison",
+    "upload": "comparison",
+}
 _OWN_TROUBLE = OSError, MemoryError, ImportError
 """A lack of descriptors or memory, or a failing disk, even in a late import. Another node may well succeed."""
 _LIFE_SECONDS = 0.2
@@ -97,8 +106,7 @@ class Front:
         self._working: dict[Exchange, tuple[float, float]] = {}
         """Each request in progress, when it came, and when its client last heard from us."""
         self._is_showing_life = False
-        self._gates = {name: Gate(*size) for name, size in SIZES.items()}
-        self._handed_over_gates = {name: Gate(*size) for name, size in SIZES.items()}
+        self._gates, self._handed_over_gates = _gates(), _gates()
         self._transfers = Transfers(me.data)
         self._slow = SlowLog()
         gates = *self._gates.values(), *self._handed_over_gates.values()
@@ -265,12 +273,12 @@ class Front:
         # Data may stand for far more than its size, as a dictionary's does.
         size = max(size, await weigh(data)) if data and is_operation else size
         request_class, cost_bytes = request.own_cost.of(size, len(data) if data else 0)
-        http.stops_if_lost = request_class in _STOPPED and not is_operation
+        http.stops_if_lost = (request_class in _STOPPED and not is_operation) or kind is messages.TryMerge
         await self._admit(http, visit, request_class, cost_bytes + request.answer_bytes)
         caller_waits.set(lambda: http.is_open)
         if request_class == "scan":
             await pace.give_way()
-        with pace if request_class in _QUICK else nullcontext():
+        with pace if request_class in _QUICK else nullcontext(), self._appetite(http, visit, request_class):
             here = partial(serve, self._ready(), self._coordinator, caller, request, data)
             if http.head.query == ON_TRIAL:
                 answer, table = await briefly(here)
@@ -284,6 +292,17 @@ class Front:
             return [wire.encode(answer, None)]
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
 
+    def _gates_for(self, http: Exchange) -> dict[str, Gate]:
+        return self._handed_over_gates if http.head.query in (HANDED_OVER, ON_TRIAL) else self._gates
+
+    def _appetite(
+        self, http: Exchange, visit: Visit, request_class: RequestClass
+    ) -> AbstractContextManager[None]:
+        if not (name := _SECOND_GATES.get(request_class)):
+            return nullcontext()
+        gate = self._gates_for(http)[name]
+        return appetite.Appetite(visit, gate, keeps_all=name == "answer", moves=request_class == "lookup")
+
     async def _receive(self, http: Exchange, visit: Visit, kind: type[Request[Any]], size: int) -> Bytes:
         place = await self._admit(http, visit, *kind.cost.of(size))
         began = monotonic()
@@ -295,14 +314,14 @@ class Front:
         self, http: Exchange, visit: Visit, request_class: RequestClass, cost_bytes: int
     ) -> Place:
         """A request that was admitted to be read is admitted again, if it then proves to need more."""
-        gates = self._handed_over_gates if http.head.query in (HANDED_OVER, ON_TRIAL) else self._gates
-        gate, former = gates[request_class], visit.place
+        gate, former = self._gates_for(http)[request_class], visit.place
         weight = gate.weight(cost_bytes)
-        if former and former.gate is gate and weight <= 2 * former.weight:
-            former.keep(weight)
+        needed = cost_bytes if former and former.room == "guest" else weight
+        if former and former.gate is gate and needed <= 2 * former.held:
+            former.keep(needed)
             place = former
         else:
-            place = visit.place = Place(gate, visit.token, weight)
+            place = visit.place = Place(gate, visit.token, weight, cost_bytes)
             if former:
                 former.leave()
             if not gate.admit_now(place):
@@ -317,6 +336,11 @@ class Front:
         if self.engine is None:
             raise Unavailable(self._refusal or f"{self._me.name} is starting, and cannot reach the refs yet")
         return self.engine
+
+
+def _gates() -> dict[str, Gate]:
+    first: dict[str, Gate] = {name: Gate(*size, GUEST_BYTES.get(name, 0)) for name, size in SIZES.items()}
+    return first | {name: Gate(*appetite.SIZE) for name in _SECOND_GATES.values()}
 
 
 def _status(error: HedgerowError) -> HTTPStatus:

@@ -21,6 +21,7 @@ from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
+from hedgerow.storage.reserve import RESERVE_BYTES, reserve_bytes
 from hedgerow.util.tasks import spawn
 
 TICK_SECONDS = 0.025
@@ -34,7 +35,8 @@ _CROWDED_STEP_BYTES = 16 << 10
 """Each transfer on the disk keeps a step in memory. Beyond the first few, that is less than its connection may hold."""
 SPOOL_BYTES = 4 << 30
 """Beyond this, or on a disk with little room, slow clients keep their places."""
-_LEFT_FREE_BYTES = 2 << 30
+_LEFT_FREE_BYTES = 2 * RESERVE_BYTES
+"""On a small disk it shrinks with the reserve."""
 
 
 @dataclass(slots=True)
@@ -125,7 +127,8 @@ class Transfers:
 
     def _open(self, pieces: Iterable[Bytes], size_bytes: int) -> IO[bytes] | None:
         with suppress(OSError):
-            if shutil.disk_usage(self._folder).free - size_bytes >= _LEFT_FREE_BYTES:
+            disk = shutil.disk_usage(self._folder)
+            if disk.free - size_bytes >= _LEFT_FREE_BYTES * reserve_bytes(disk.total) // RESERVE_BYTES:
                 file = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
                 os.posix_fallocate(file.fileno(), 0, size_bytes)
                 file.writelines(pieces)

@@ -14,6 +14,7 @@ from hedgerow.storage.coding.pieces import FULL_BYTES
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Local, Objects
 from hedgerow.util.pace import pace
+from hedgerow.util.room import wait_for
 from hedgerow.util.tasks import map_eagerly, offload
 from hedgerow.values.layout import TOO_LARGE
 
@@ -39,6 +40,7 @@ async def load(objects: Objects, inline: pa.Array, apart: pa.Array) -> pa.Array:
         ends.append(size_bytes)
     if size_bytes + inline.buffers()[2].size > _MOST_BYTES:
         raise InvalidInput(TOO_LARGE)
+    await wait_for(size_bytes)
     data = pa.allocate_buffer(size_bytes)
     await _fill(objects, memoryview(data).cast("B"), wanted)
     bounds, validity = np.array(ends, np.int32), None

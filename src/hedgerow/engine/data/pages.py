@@ -4,7 +4,7 @@ The latter are kept if they are worth their memory.
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -42,6 +42,20 @@ class Visit(msgspec.Struct, gc=False):
     stops: Sequence[int]
     taken: int
     """How many positions that is."""
+
+    def wanted_bytes(self, header: Header, names: Iterable[str]) -> int:
+        """About what it takes of these columns, leaving out payloads that lie apart."""
+        total = 0
+        for name in names:
+            if column := header.columns.get(name):
+                offsets = column.offsets
+                if (stored := offsets[-1] - offsets[0]) > len(offsets) * PAGE_BYTES + _READ_BYTES:
+                    pages = _pages.holding(column.starts, self.starts, self.stops)  # Some values are large.
+                    total += sum(offsets[n + 1] - offsets[n] for n in pages)
+                else:
+                    is_apart = name == "payload" and self.segment.has_apart
+                    total += (stored if is_apart else column.data_bytes) * self.taken // self.segment.size
+        return total
 
 
 _Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]

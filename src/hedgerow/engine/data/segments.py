@@ -24,6 +24,7 @@ from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.util import room
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
 
@@ -40,6 +41,7 @@ _PICKING_THREADS = 6
 _MANY_SEGMENTS = 16
 _MOST_KEPT_RUNS = 1 << 14
 _KEY_BYTES = 1000
+_WIDE_BYTES = 128 << 10
 _MOST_SPARE_BYTES = 64 << 20
 _COPY_SPEEDUP = 16
 """How much quicker a plain copy is than other work on the same bytes."""
@@ -171,6 +173,8 @@ class Segments:
 
     async def gather_stored(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
         """`gather`, but it reads no payload that lies apart. If some may, it adds the column `APART`."""
+        if room.keeper.get() and (widest := values.nested_bytes(types.values())) > _WIDE_BYTES:
+            await room.wait_for(count * widest)  # A null takes as much as a value, and is not read.
         if not types or not len(runs.firsts):
             return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
         packed = runs.packed()
@@ -261,6 +265,10 @@ class Segments:
     ) -> dict[str, pa.Array]:
         headers = await self.headers([visit.segment for visit in visits])
         used_bytes = sum(map(_used_bytes, visits))
+        if room.keeper.get():
+            await room.wait_for(
+                sum(it.wanted_bytes(header, types) for it, header in zip(visits, headers, strict=True))
+            )
         if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):
 
             def read() -> dict[str, pa.Array] | None:

@@ -39,6 +39,11 @@ def select(version: Version, columns: list[str]) -> pa.Schema:
     for name, type in zip(columns, types, strict=True):
         if type is None:
             raise NotFound(f"there is no column {name!r}")
+    if (size := values.nested_bytes(types)) > _MAX_READ_BYTES:
+        raise InvalidInput(
+            f"one read may have {_MAX_READ_BYTES:,} bytes, and each row of these types takes {size:,}: "
+            "ask for fewer columns"
+        )
     return pa.schema(zip(columns, types, strict=True))
 
 
