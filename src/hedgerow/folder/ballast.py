@@ -22,6 +22,8 @@ _STEP_BYTES = 64 << 10
 _SPENT_BYTES = 1
 """Its size once it was given up. It is then filled at once, when there is room again."""
 _PATH = "writer/ballast"
+_EMPTY_FILES = 16
+"""Beside it, they hold inodes."""
 
 
 class BallastedObjects(JoinedObjects):
@@ -41,7 +43,9 @@ class BallastedObjects(JoinedObjects):
 
 def give_up_if_full(store: Path) -> None:
     with suppress(OSError):
-        if shutil.disk_usage(store).free < MOST_BYTES:
+        if shutil.disk_usage(store).free < MOST_BYTES or _lacks_inodes(store):
+            for path in _empty_files(store):
+                path.unlink(missing_ok=True)
             with open(os.open(store / _PATH, os.O_WRONLY | os.O_NOFOLLOW), "wb") as file:
                 file.truncate(_SPENT_BYTES)
 
@@ -59,9 +63,21 @@ def _grow(store: Path, more_bytes: int) -> None:
     if (count := min(wanted, MOST_BYTES) - size) <= 0:
         return
     disk = shutil.disk_usage(store)
-    if disk.free - count >= max(reserve_bytes(disk.total), MOST_BYTES):
+    if disk.free - count >= max(reserve_bytes(disk.total), MOST_BYTES) and not _lacks_inodes(store):
         rights.mkdir(path.parent, like=store / "objects")
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666), "wb") as file:
             rights.match(file.fileno(), path.parent)
             file.seek(size)
             file.write(os.urandom(count))
+        for empty in _empty_files(store) if size <= _SPENT_BYTES else ():
+            with suppress(FileExistsError), open(empty, "xb") as file:
+                rights.match(file.fileno(), path.parent)
+
+
+def _empty_files(store: Path) -> list[Path]:
+    return [store / f"{_PATH}-{number}" for number in range(_EMPTY_FILES)]
+
+
+def _lacks_inodes(store: Path) -> bool:
+    disk = os.statvfs(store)
+    return disk.f_files > 0 and disk.f_favail < 4 * _EMPTY_FILES

@@ -3,6 +3,7 @@
 Half of it is for the refs and the index. A full collection may use the rest, since it writes before it can delete.
 """
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -10,6 +11,7 @@ from typing import Protocol, runtime_checkable
 
 RESERVE_BYTES = 1 << 30
 """Or a tenth of a small disk."""
+_RESERVE_INODES = 4096
 _SHORT_BYTES = 64 << 20
 
 _is_open = ContextVar("reserve_is_open", default=False)
@@ -27,6 +29,14 @@ def is_nearly_full(disk_bytes: int, free_bytes: int) -> bool:
 
 def reserve_bytes(disk_bytes: int) -> int:
     return min(RESERVE_BYTES, disk_bytes // 10)
+
+
+def free_bytes(disk: os.statvfs_result) -> int:
+    """The last inodes count as the last bytes, so that there is a reserve of both. Some file systems count none."""
+    free, inodes = disk.f_bavail * disk.f_frsize, min(_RESERVE_INODES, disk.f_files // 10)
+    if 0 <= disk.f_favail < 2 * inodes:
+        return min(free, reserve_bytes(disk.f_blocks * disk.f_frsize) * disk.f_favail // inodes)
+    return free
 
 
 def reserve_is_open() -> bool:
