@@ -140,7 +140,7 @@ def run(work: Coroutine[Any, Any, T], *, watch: Watch | None = None) -> T:
         loop.call_soon_threadsafe(begin)
         while True:
             try:
-                ended.put(ended.get(timeout=LOOK_SECONDS))
+                ended.put(ended.get(timeout=watch.pause_seconds if watch else LOOK_SECONDS))
                 break
             except Empty:
                 pass

@@ -40,7 +40,7 @@ from hedgerow.storage.objects import (
     matches,
     prefix_of,
 )
-from hedgerow.storage.reserve import is_nearly_full, reserve_bytes, reserve_is_open
+from hedgerow.storage.reserve import free_bytes, is_nearly_full, reserve_bytes, reserve_is_open
 from hedgerow.storage.syncing import make_folder, sync_folder
 from hedgerow.util.threads import Pool
 
@@ -177,11 +177,12 @@ class FolderObjects(Local):
     def room(self) -> int:
         """How many more bytes of objects the disk takes."""
         disk = os.statvfs(self._root)
-        return disk.f_bavail * disk.f_frsize - reserve_bytes(disk.f_blocks * disk.f_frsize)
+        return free_bytes(disk) - reserve_bytes(disk.f_blocks * disk.f_frsize)
 
     async def is_short_of_room(self) -> bool:
         disk = await self._in_thread("read", lambda: shutil.disk_usage(self._root))
-        return is_nearly_full(disk.total, disk.free)
+        free = free_bytes(await self._in_thread("read", partial(os.statvfs, self._root)))
+        return is_nearly_full(disk.total, min(disk.free, free))
 
     def tidy(self) -> None:
         """Remove the unfinished files of crashed writers."""

@@ -111,9 +111,9 @@ class Writer:
                 share = (taken := call.result() if is_own else PUT.taken(call.result())).free_share
                 taken.check(since)
             except Exception as error:
-                copy.set_exception(error)
                 if isinstance(error, Unavailable):
                     drop_frames(error)
+                copy.set_exception(error)
             else:
                 copy.set_result(node)
             self.load.end(node, began, size_of(parts), share)
