@@ -70,11 +70,16 @@ class Changing(Following):
     def _step(self, node, member, action, *args):
         super()._step(node, member, action, *args)
         if member and node.member is member and member.replica.leadership:
-            since, voters = member.replica.chain._changes[-1]
+            since, voters, _ = member.replica.chain._changes[-1]
             if since not in self._sets:
                 self._sets[since] = voters
                 if not _are_a_minority(self._bad_zones(), voters):
                     raise BeyondThePromise
+
+    def _check_snapshot(self, committed, replica):
+        super()._check_snapshot(committed, replica)
+        since = max(it for it in self._sets if it <= replica.chain.base and it in self._history)
+        assert replica.voters == self._sets[since], "a snapshot forgot the voters"
 
     def _a_minority(self):
         voters = self._sets[max(self._sets)]

@@ -13,7 +13,7 @@ from string import ascii_lowercase, ascii_uppercase
 
 import msgspec
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, NO_ANCESTRY, Batch, Chain, Position
 from hedgerow.cluster.journal.consensus.member import FAILED, Member, Saved
 from hedgerow.cluster.journal.consensus.messages import Ack, Snapshot, Standing, Vote
 from hedgerow.cluster.journal.consensus.witness import Witness
@@ -37,9 +37,10 @@ class Disk:
     batches: tuple = ()
     committed: Position = BLANK
     voters: tuple = ()
+    ancestry: tuple = NO_ANCESTRY
 
     def load(self):
-        chain = Chain(self.position, self.voters)
+        chain = Chain(self.position, self.voters, self.ancestry)
         for batch in self.batches:
             chain.add(batch)
         chain.commit(self.committed)
@@ -48,7 +49,13 @@ class Disk:
     def with_snapshot(self, write):
         snapshot = write.snapshot
         return (
-            Disk(self.standing, snapshot.position, snapshot.state, voters=snapshot.voters)
+            Disk(
+                self.standing,
+                snapshot.position,
+                snapshot.state,
+                voters=snapshot.voters,
+                ancestry=snapshot.ancestry,
+            )
             if snapshot
             else self
         )
@@ -62,6 +69,7 @@ class Disk:
             (*disk.batches, *write.batches),
             write.committed,
             disk.voters,
+            disk.ancestry,
         )
 
 
@@ -108,7 +116,7 @@ class World:
         self._late = self.random.choice([0, 0.02, 0.2])
         self._gap = self.random.choice([30, 150, 400, 800])
         self._faults = [kind for kind in FAULTS if self.random.random() < 0.6] or FAULTS
-        self._won = set()
+        self._won, self._opened = set(), set()
         self._parents = {}
         self._history = {SEED: seed_rows()}
         """The map at each committed position."""
@@ -183,7 +191,10 @@ class World:
         if node.paused_until > self.now:
             wait = node.paused_until - self.now + self.random.randrange(3)
             return self.at(wait, self._step, node, member, action, *args)
+        chain, store = member.replica.chain, member.replica.standing.store
         action(*args)
+        if member.replica.chain is not chain and member.replica.standing.store == store:
+            self._check_snapshot(chain.committed, member.replica)
         if self.random.random() < 0.2:  # Several inputs may share a turn.
             return self.at(1, self._step, node, member, lambda: None)
         self._note_commits(node)
@@ -204,6 +215,18 @@ class World:
         if member.replica.leadership:
             self._won.add((member.replica.leadership.term, member.replica._life))
 
+    def _check_snapshot(self, committed, replica):
+        """It holds under any faults at all."""
+        self.seen[replica._fate] += 1
+        position = replica.chain.base
+        while position > committed and position in self._parents:
+            position = self._parents[position].after
+        is_kept = position == committed or committed.term <= 0 or replica._fate != "replaced"
+        assert is_kept, "a member dropped a committed batch"
+
+    def _has_won(self, vote):
+        return (vote.term, vote.candidate_life) in self._won
+
     def _check_voter(self, node):
         """A voter knows all that it has ever said, as far as that has counted."""
         replica = node.member.replica
@@ -211,7 +234,7 @@ class World:
         for position in node.acked[-30:]:
             assert position not in self._history or position <= replica.chain.tail, "a voter forgot a batch"
         for vote in node.promised[-10:]:
-            is_won = (vote.term, vote.candidate_life) in self._won
+            is_won = self._has_won(vote)
             assert not is_won or vote.term <= replica.standing.promise, "a voter forgot a promise"
 
     def _tick(self, node):
@@ -326,7 +349,7 @@ class World:
             disk = node.disk
             standing = Standing(self.random.randint(0, disk.standing.promise), False, disk.standing.store)
             kept = disk.batches[: self.random.randint(0, len(disk.batches))]
-            return Disk(standing, disk.position, disk.rows, kept, voters=disk.voters)
+            return Disk(standing, disk.position, disk.rows, kept, voters=disk.voters, ancestry=disk.ancestry)
         return {"old": self.random.choice(node.backups), "empty": EMPTY, "foreign": FOREIGN}[kind]
 
     # Callers, and what they may see
@@ -389,6 +412,7 @@ class World:
         assert not new or position == self._last, "two histories were committed"
         for batch in reversed(new):
             self.seen["terms"] += not batch.body
+            self._opened.add((batch.end.term, batch.life))
             for changes in msgspec.msgpack.decode(batch.body) if batch.body else []:
                 revision, rows = self._versions[-1]
                 rows = {**rows, **{key: (value, revision + 1) for key, value in changes.items()}}

@@ -9,7 +9,7 @@ from test_journal_simulation import STORM_MILLISECONDS, plant
 from test_late_away_marks import Lockstep, leads
 from test_witnesses import Witnessed
 
-from hedgerow.cluster.journal.consensus import replica, steps
+from hedgerow.cluster.journal.consensus import messages, replica, steps
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Poll, Report, Vote, VoteRequest
 from hedgerow.cluster.journal.consensus.steps import Goal
@@ -38,7 +38,7 @@ MUTATIONS = {
         "choices = [\n",
         "choices = [*[set(self.wanted)] * (self.wanted != now),\n",
     ),
-    "a snapshot lacks the voters": (replica, "snapshot.position, snapshot.voters", "snapshot.position"),
+    "a snapshot lacks the voters": (messages, "self.position, self.voters,", "self.position, (),"),
 }
 
 
@@ -212,15 +212,37 @@ def test_an_order_to_salvage_does_not_bring_its_voters_back_once_they_have_chang
 
 
 @pytest.mark.parametrize("kind", [Append, Report])
-def test_a_founder_on_an_old_disk_does_not_forget_that_it_heard_of_later_voters(kind):
-    world = founders_on_old_disks(1, is_cut_off=True, knows_floor=False, listening_ticks=30)
-    world.serve(2000)
+@pytest.mark.parametrize("listening_ticks", [10, 30])
+def test_a_founder_on_an_old_disk_does_not_forget_that_it_heard_of_later_voters(kind, listening_ticks):
+    world = founders_on_old_disks(1, is_cut_off=True, knows_floor=False, listening_ticks=listening_ticks)
+    world.serve(2000 * listening_ticks // 30)  # It still listens. The next test has one that has stopped.
     leader = world.leaders()[0].member.replica
     leader.leadership.hurry()
     said = {Append: dict(leader.leadership.letters(0))["A"], Report: leader._report("A")}
     world._deliver(leader.me, "A", said[kind])
     world.serve(5000)
     assert "the voters have changed" in world.nodes["A"].member.replica.election.waiting_for()
+
+
+@pytest.mark.parametrize("kind", [Append, Report, Poll])
+def test_a_founder_that_has_started_a_stale_journal_stops_for_good_at_one_word_from_a_later_voter(kind):
+    world = founders_on_old_disks(1, is_cut_off=True, knows_floor=False, listening_ticks=10)
+    world._note_commits = world._check_voter = lambda _: None
+    world.run(2000)
+    founder, leader = (it.member.replica for it in world.leaders())
+    leader.leadership.hurry()
+    said = dict(leader.leadership.letters(0))["A"], leader._report("A"), Poll(leader.kinship.line())
+    world._deliver(leader.me, "A", next(it for it in said if isinstance(it, kind)))
+    promise = founder.standing.promise
+    assert not founder.reign
+    world.run(5000)
+    assert founder.standing.promise == promise and "the voters have changed" in founder.election.waiting_for()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot tell it from a power cut")
+@pytest.mark.parametrize("size", [1, 3])
+def test_founders_that_are_put_back_whole_and_hear_only_each_other_start_no_stale_journal(size):
+    founders_on_old_disks(size, is_cut_off=True, knows_floor=False, listening_ticks=10).serve(5000)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,7 +4,7 @@ import ipaddress
 from typing import NamedTuple
 
 DEFAULT_PORT = 7400
-PROTOCOL = 5
+PROTOCOL = 6
 """Raise it with any change to the messages. Clients and nodes refuse to talk to those with another."""
 MAP_HEADER = b"hedgerow-map"
 
@@ -15,16 +15,25 @@ class MapNews(NamedTuple):
     origin: str = "none"
     version: int = 0
     addresses: tuple[str, ...] = ()
+    voters_term: int = 0
+    """It counts before the version."""
+
+    def is_later_than(self, seen: "MapNews") -> bool:
+        return self.origin != seen.origin or (self.voters_term, self.version) > (
+            seen.voters_term,
+            seen.version,
+        )
 
     def text(self) -> bytes:
-        return " ".join([self.origin, str(self.version), *self.addresses]).encode()
+        return " ".join([self.origin, f"{self.version}@{self.voters_term}", *self.addresses]).encode()
 
     @classmethod
     def parse(cls, text: bytes) -> "MapNews":
         """One that is malformed says nothing."""
         try:
-            origin, version, *addresses = text.decode("ascii").split()
-            return cls(origin, int(version), tuple(addresses))
+            origin, age, *addresses = text.decode("ascii").split()
+            version, _, term = age.partition("@")
+            return cls(origin, int(version), tuple(addresses), int(term or 0))
         except ValueError:
             return cls()
 

@@ -164,17 +164,19 @@ async def stamp(
     *,
     accept: bool = False,
     salvaged: bool = False,
+    why: str = _SALVAGED,
     guards: Mapping[str, Guard] = {},
     beside: Mapping[str, bytes | None] = {},
 ) -> Survey:
     """Count a stamp in the refs, and mark the objects with it. Returns what was found before.
 
     Refs that have gone back in time start a new history. With `accept`, all else among the objects becomes garbage.
+    So do `salvaged` ones, whose loss no mark need show. The operator is then told `why`.
     The changes `beside` it are in its transaction. With `guards`, it tries that only once.
     """
     while True:
         found = await survey(refs, objects, store)
-        history = _stamped(found, accept, salvaged)
+        history = _stamped(found, accept, why if salvaged else "")
         # Where marks cannot be written, the refs must not run on until they have forgotten the last that was.
         needed = found.identity.history.mark if history.mark.stamps else history.mark
         if needed not in found.marks and not (history.mark.stamps and found.strangers):
@@ -211,17 +213,17 @@ async def stamp_if_any_unheld(refs: Refs, objects: Objects, store: Store) -> Non
         await stamp(refs, objects, store)
 
 
-def _stamped(found: Survey, accept: bool, salvaged: bool) -> History:
+def _stamped(found: Survey, accept: bool, lost: str) -> History:
     identity, last = found.identity, found.identity.history.mark
     if not identity.revision:
         return History(last._replace(nonce=_random()), kept=found.kept)
     ended, history = dict(identity.history.ended), last.history
-    if salvaged or any(mark.history == history for mark in found.strangers):
+    if lost or any(mark.history == history for mark in found.strangers):
         ended[history], history = last.stamps, _random()
     if accept:
         for mark in found.strangers:
             ended[mark.history] = max(mark.stamps, ended.get(mark.history, 0))
-    kept = "" if accept else found.kept or (_SALVAGED if salvaged else "")
+    kept = "" if accept else lost or found.kept
     mark = Mark(last.store, history, last.stamps + 1, _random())
     nonces = (last.nonce, *identity.history.nonces)[:_NONCES_KEPT]
     return History(mark, ended, kept, time.time(), identity.progress, nonces)

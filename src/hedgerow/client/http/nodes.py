@@ -125,7 +125,7 @@ class Nodes:
         One address alone means that node, and unknown ones may be tunnels or proxies.
         """
         with self._learning:
-            if news.origin == self._map.origin and news.version <= self._map.version:
+            if not news.is_later_than(self._map):
                 return
             self._map, self.map_header = news, _header(news)
             self._listed |= addresses

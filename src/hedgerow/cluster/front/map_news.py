@@ -16,9 +16,10 @@ class Herald:
         if not seen or seen == self._texts()[0]:
             return b""
         if (known := MapNews.parse(seen)).origin == self._live.map.origin:
-            await self._live.at_least(known.version)
+            await self._live.at_least(known.version, known.voters_term)
         return b"%b: %b\r\n" % (MAP_HEADER, self._texts()[1]) if self._live.map.origin else b""
 
     def _describe(self, map: Map) -> tuple[bytes, bytes]:
         addresses = tuple(node.address("front") for node in serving(self._live.active()))
-        return MapNews(map.origin, map.version).text(), MapNews(map.origin, map.version, addresses).text()
+        news = MapNews(map.origin, map.version, addresses, map.voters_term)
+        return news._replace(addresses=()).text(), news.text()

@@ -1,7 +1,7 @@
 """Calls to the journal's leader, whoever that is now."""
 
 import asyncio
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -15,7 +15,7 @@ from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
-from hedgerow.cluster.journal.consensus.election import Order
+from hedgerow.cluster.journal.consensus.election import Order, are_foreign
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
@@ -27,12 +27,13 @@ from hedgerow.cluster.journal.protocol import (
     SCAN,
     STATUS,
     VOTING,
+    Lead,
     LeaderMethod,
     Status,
     Voting,
 )
 from hedgerow.cluster.map.record import Map
-from hedgerow.cluster.settings.config import Cluster, Node, Role
+from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.refs import Entry, Guard, Life
@@ -63,7 +64,11 @@ class JournalRefs:
         self._calls = 0
         self._is_watched = False
         self.reach = Reach(peers, peers.live.voters)
+        self.on_parting: Callable[[], None] = lambda: None
+        """Called before any answer is taken from a journal that lacks what an earlier answer showed."""
+        self._lead: Lead | None = None
         peers.on_suspicion.append(self._suspect)
+        peers.live.on_change.append(self._doubt_if_outdated)
 
     @property
     def _members(self) -> list[Node]:
@@ -198,6 +203,10 @@ class JournalRefs:
         if role == "journal" and node == self._leader:
             self._doubt(self._leader)
 
+    def _doubt_if_outdated(self, map: Map) -> None:
+        if self._leader and self._lead and self._lead.voters_term < map.voters_term:
+            self._doubt(self._leader)
+
     def _doubt(self, leader: Node) -> None:
         if self._leader is leader:
             self._leader = None
@@ -249,23 +258,40 @@ class JournalRefs:
                 done, _ = await wait()
         finally:
             abandon(asks)
-        if done:
-            self._leader, self._missed_at = done.pop().result(), -inf
+        if not done:
+            return None
+        leader, lead = done.pop().result()
+        if lead.voters_term >= live.map.voters_term:
+            if lead.has_parted:
+                self.on_parting()
+            self._leader, self._lead, self._missed_at = leader, lead, -inf
             if known:
                 self._peers.give_up(known, "journal", "no longer leads")
                 self._peers.give_up(known, "home", "is no longer beside the leader")
 
-    async def _await_lead(self, node: Node) -> Node:
+    async def _await_lead(self, node: Node) -> tuple[Node, Lead]:
         while True:
             with suppress(Unavailable):
-                if await self._leads(node):
-                    return node
-                if (stranger := await self._unknown_leader_of(node)) and await self._leads(stranger):
-                    return stranger
+                if lead := await self._lead_of(node):
+                    return node, lead
+                if (stranger := await self._unknown_leader_of(node)) and (
+                    lead := await self._lead_of(stranger)
+                ):
+                    return stranger, lead
             await asyncio.sleep(_RETRY_SECONDS)
 
-    async def _leads(self, node: Node) -> bool:
-        return await self._peers.call(node, "journal", LEADS.name, _encode(None)) != NOT_LEADING
+    async def _lead_of(self, node: Node) -> Lead | None:
+        """None unless it leads this cluster's refs. Those of another origin are that only if most voters follow."""
+        if (
+            answer := await self._peers.call(node, "journal", LEADS.name, _encode(self._lead))
+        ) == NOT_LEADING:
+            return None
+        lead, map = LEADS.answer_in(answer), self._peers.live.map
+        if are_foreign(lead.origin, map.origin):
+            named = await LEADER.each(self._peers, self._members, None)
+            if sum(leader == node for leader in named.values()) < majority(self._members):
+                return None
+        return lead if lead.voters_term >= map.voters_term else None
 
     async def _unknown_leader_of(self, node: Node) -> Node | None:
         """The leader may have been added or moved since this process's map."""

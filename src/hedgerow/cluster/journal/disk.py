@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from msgspec import msgpack
 
-from hedgerow.cluster.journal.consensus.chain import Batch, Position, Voters
+from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
 from hedgerow.cluster.journal.consensus.files import Files, Image
 from hedgerow.cluster.journal.consensus.key_map import View
 from hedgerow.cluster.journal.consensus.member import Member, store_id
@@ -62,7 +62,7 @@ class Disk:
             standing, position, batches = self._state()
             rows = self._member.table.rows()
             self._jobs.put(
-                partial(self._files.replace_all, standing, position, rows, batches, self._voters())
+                partial(self._files.replace_all, standing, position, rows, batches, *self._descent())
             )
             write = Write(None, write.standing, [], write.committed, write.letters)
         self._jobs.put(write)
@@ -103,8 +103,9 @@ class Disk:
         unapplied = replica.chain.between(applied, replica.chain.tail)
         return replica.standing, applied, unapplied
 
-    def _voters(self) -> Voters:
-        return self._member.replica.chain.change_at(self._member.applied).voters
+    def _descent(self) -> tuple[Voters, Ancestry]:
+        chain, applied = self._member.replica.chain, self._member.applied
+        return chain.change_at(applied).voters, chain.ancestry_at(applied)
 
     def _image(self) -> Image:
         """The loop encodes its pages between other work, and the thread that writes them waits for each."""
@@ -118,7 +119,7 @@ class Disk:
             encoded.put(b"")
 
         spawn(encode(table.view()))
-        return Image(store_id(table), len(table), iter(encoded.get, b""), self._voters())
+        return Image(store_id(table), len(table), iter(encoded.get, b""), *self._descent())
 
     # In threads
 

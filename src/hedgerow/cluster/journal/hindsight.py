@@ -10,14 +10,11 @@ from typing import NoReturn
 
 import msgspec
 
-from hedgerow.cluster.journal.consensus.chain import Position
-from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.cluster.settings.secrets import write_private
-from hedgerow.storage.refs import MAP
 
 _LISTENING_TICKS = 10
 """Later voters get this long to reach a member that starts."""
@@ -38,10 +35,11 @@ class Hindsight:
         """Those that this journal lacks. The file gets such an entry only once a map with it is committed."""
         if has_served:
             self._replica.listening_ticks = _LISTENING_TICKS
+        self.tick()
 
     def tick(self) -> None:
-        if term := max(self._noted, self._live.map.voters_term):  # Nodes pass the map on to each other.
-            self._replica.learn_floor(Position(term, 0, b""))
+        # Nodes pass the map on to each other.
+        self._replica.kinship.voters_term = max(self._noted, self._live.map.voters_term)
         if self._strangers and (known := _last_map(self._member)):
             self._strangers = [it for it in self._strangers if not known.machine(it.id)]
         if self._strangers:
@@ -79,9 +77,5 @@ class Hindsight:
 
 
 def _last_map(member: Member) -> Map | None:
-    """A member that starts may not know that its last batches were committed."""
-    chain, later = member.replica.chain, KeyMap({})
-    for batch in chain.between(member.applied, chain.tail):
-        later.apply(batch)
-    row = later.get(MAP) or member.table.get(MAP)
-    return Map.decode(row[0]) if row else None
+    stored = member.map_at(member.replica.chain.tail)
+    return Map.decode(stored) if stored else None

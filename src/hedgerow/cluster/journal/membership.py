@@ -5,7 +5,7 @@ from time import monotonic
 from hedgerow.cluster.journal.consensus.key_map import Row
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.steps import Goal
-from hedgerow.cluster.journal.protocol import Voting
+from hedgerow.cluster.journal.protocol import Lead, Voting
 from hedgerow.cluster.map.changes import with_voters
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
@@ -31,14 +31,14 @@ class Membership:
         self._note_the_ready()
         if not (row and self._map):
             return
-        # After a salvage the journal's map may be old. The nodes put theirs back only while its version is greater.
+        # After a salvage the journal's map may be old. The nodes put theirs back only while it is the later.
         known = self._live.map
-        is_old = known.origin == self._map.origin and known.version > self._map.version
+        is_old = known.origin == self._map.origin and known.follows(self._map)
         replica.goal = _goal(known if is_old else self._map)
         if member.is_serving and not is_old:
-            since, voters = replica.chain.change_at(member.applied)
+            _, voters, lineage = replica.chain.change_at(member.applied)
             if set(voters) != set(self._map.voters):
-                told = with_voters(self._map, voters, since.term)
+                told = with_voters(self._map, voters, lineage[-1].term)
                 member.commit({MAP: row[1]}, {MAP: told.encode()}, lambda _: None)
 
     def voting(self) -> Voting:
@@ -48,6 +48,17 @@ class Membership:
         ready = frozenset(id for id, at in self._ready_at.items() if at > oldest)
         voters = frozenset(replica.chain.change_at(self._member.applied).voters)
         return Voting(voters, frozenset(replica.goal.wanted) or voters, ready)
+
+    def lead(self, last: Lead | None) -> Lead:
+        """For the leader, and a caller that has had `last` from an earlier one."""
+        chain, position = self._member.replica.chain, self._member.applied
+        return Lead(
+            Map.decode(row[0]).origin if (row := self._member.table.get(MAP)) else "",
+            chain.change_at(position).lineage[-1].term,
+            position,
+            chain.life_at(position),
+            has_parted=last is not None and chain.descends_from(last.position, last.life) is False,
+        )
 
     def _note_the_ready(self) -> None:
         if leadership := self._member.replica.leadership:

@@ -7,6 +7,7 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
+from hedgerow.cluster.journal.consensus.chain import Position
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.settings.config import Node
 from hedgerow.storage.refs import Entry, Guard, Life
@@ -39,7 +40,7 @@ class Status(msgspec.Struct, frozen=True):
     bucket: str | None = None
     """Where its cluster file keeps the objects."""
     away: list[str] = []
-    """The voters whose seats it knows to be marked so."""
+    """The voters whose seats it knows to be marked so, once that is committed."""
     voters: tuple[str, ...] = ()
     """The latest in its journal."""
 
@@ -63,6 +64,17 @@ class Voting(msgspec.Struct, frozen=True):
         return "the journal's voters to change"
 
 
+class Lead(msgspec.Struct, frozen=True):
+    """Which journal a member leads. It may be a stale one, or another store's."""
+
+    origin: str
+    voters_term: int
+    position: Position
+    life: int
+    has_parted: bool
+    """Whether it lacks what the caller's last leader had committed."""
+
+
 class LeaderMethod(Method[Request, Answer]):
     """A call that `JournalRefs` takes to the leader. Another member answers `NOT_LEADING`."""
 
@@ -74,7 +86,7 @@ GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
 SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
 """The pages are of one instant. They are in no order, and may go beyond the limit in keys."""
 COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
-LEADS = LeaderMethod[None, bool]("leads")
+LEADS = LeaderMethod[Lead | None, Lead]("leads")
 VOTING = LeaderMethod[None, Voting]("voting")
 
 LETTER = "letter"

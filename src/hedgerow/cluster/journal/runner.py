@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import os
 import secrets
 from collections.abc import Callable, Iterable
-from typing import NoReturn
+from functools import wraps
+from typing import NoReturn, ParamSpec
 
 from msgspec import msgpack
 
@@ -40,6 +42,22 @@ _CALM_SECONDS = 5.0
 _LETTER = msgpack.Decoder(tuple[Sender, Message])
 
 logger = logging.getLogger(__name__)
+
+P = ParamSpec("P")
+
+
+def _fatal(step: Callable[P, None]) -> Callable[P, None]:
+    """A member that raises may be half way through a change. Only its files are known to be right."""
+
+    @wraps(step)
+    def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
+        try:
+            step(*args, **kwargs)
+        except Exception:
+            logger.exception("the journal's member has failed, so its process starts again")
+            os._exit(1)
+
+    return guarded
 
 
 class Runner:
@@ -101,6 +119,7 @@ class Runner:
     def status(self) -> Status:
         member, replica = self.member, self.member.replica
         log_end = member.table.get(records.LOG_END)
+        is_settled = replica.chain.committed.term == replica.standing.promise
         return Status(
             state=self._state(),
             is_voter=replica.is_voter,
@@ -116,7 +135,7 @@ class Runner:
             segments=records.decode(log_end[0], type=int) if log_end else 0,
             life=self._life,
             bucket=self._bucket,
-            away=[id for id in replica.voters if replica.known_seat(id).life == AWAY],
+            away=[id for id in replica.voters if is_settled and replica.known_seat(id).life == AWAY],
             voters=replica.voters,
         )
 
@@ -132,17 +151,24 @@ class Runner:
         election = self.member.replica.election
         if not election or self._state() != "waiting":
             return None
+        if rivals := ", ".join(sorted(self.member.replica.kinship.rivals)):
+            return (
+                f"an operator, since its journal and that of {rivals} each have commits that the other lacks"
+            )
         return (election.could_win() and self._hindsight.waiting_for()) or election.waiting_for()
 
+    @_fatal
     def _suspect(self, node: Node, role: Role) -> None:
         if role == "journal" and node.id == self.member.replica.leader != self._me.id:
             self.member.replica.lose_leader()
             self.wake()
 
+    @_fatal
     def _receive(self, sender: str, message: Message) -> None:
         self.member.receive(sender, message)
         self.wake()
 
+    @_fatal
     def _on_synced(self, letters: list[Letter]) -> None:
         for id, message in letters:
             if id == self._me.id:
@@ -153,6 +179,7 @@ class Runner:
                 self._send(id, message)
         self._turn()
 
+    @_fatal
     def _turn(self) -> None:
         self._is_awake = False
         letters, write = self.member.turn()

@@ -101,13 +101,14 @@ class Service:
         self._member.commit(*COMMIT.request_in(body), partial(answer, reply))
         self._runner.wake()
 
-    async def _leads(self, _: bytes) -> bytes:
+    async def _leads(self, body: bytes) -> bytes:
         """A read confirms it, since a deposed leader may not know yet."""
         with suppress(TimeoutError):
             async with asyncio.timeout(HOLD_SECONDS):
                 await self._runner.serving.wait()
         answers: asyncio.Queue[object] = asyncio.Queue()
-        self._read(lambda _: True, answers.put_nowait)
+        last = LEADS.request_in(body)
+        self._read(lambda _: self._runner.membership.lead(last), answers.put_nowait)
         return given if isinstance(given := await answers.get(), bytes) else NOT_LEADING
 
     async def _status(self, _: None) -> Status:

@@ -87,7 +87,9 @@ class LiveMap:
                 listener(map)
 
     async def newer(self, version: int) -> Map:
-        while self.map.version <= version:
+        """A map with later voters is newer, whatever its version."""
+        term = self.map.voters_term
+        while self.map.age <= (term, version):
             await self._changed.wait()
         return self.map
 
@@ -96,9 +98,10 @@ class LiveMap:
         self.offer(await self.source.read(self.map))
         return self.map
 
-    async def at_least(self, version: int) -> Map:
+    async def at_least(self, version: int, voters_term: int | None = None) -> Map:
         """For a version that another process has seen."""
-        if self.map.version < version and (await self.fresh()).version < version:
+        age = self.map.voters_term if voters_term is None else voters_term, version
+        if self.map.age < age and (await self.fresh()).age < age:
             raise Unavailable(f"the journal does not have version {version} of the cluster's map")
         return self.map
 

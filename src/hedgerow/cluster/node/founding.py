@@ -11,6 +11,7 @@ from time import monotonic
 
 from hedgerow.cluster.journal import folder_of
 from hedgerow.cluster.journal.consensus import files
+from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import Migration
 from hedgerow.cluster.node.protocol import FoundingState, Status, Supervisors, Waiting, Waiver
@@ -24,7 +25,10 @@ logger = logging.getLogger(__name__)
 
 
 class Founding:
-    def __init__(self, cluster: Cluster, me: Node, folder: Folder, supervisors: Supervisors) -> None:
+    def __init__(
+        self, cluster: Cluster, me: Node, folder: Folder, supervisors: Supervisors, live: LiveMap
+    ) -> None:
+        self._live = live
         self.waiting_for: str | None = None
         self._cluster = cluster
         self._members = cluster.members()
@@ -67,7 +71,7 @@ class Founding:
     async def _step(self, waiver: Waiver) -> bool:
         """Returns whether nothing is left to do here."""
         members = await self._survey(self._members)
-        if _has_served(members):
+        if _has_served(members) or self._live.map.voters_term:
             return True
         nodes = members | await self._survey([node for node in self._cluster.nodes if not node.refs])
         if _has_served(nodes):

@@ -14,7 +14,8 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.journal import ask_status
+from hedgerow.cluster.journal import ask_status, folder_of
+from hedgerow.cluster.journal.consensus import files
 from hedgerow.cluster.node.looks import Looks
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.replicas import open_objects
@@ -24,6 +25,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import marks
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import abandon, spawn
 
@@ -171,6 +173,23 @@ async def stamp_forever(nodes: int, engine: Engine, rank: int) -> NoReturn:
         if (kept := await when_available(stamp_if_due)) and clock() >= next_warning:
             logger.warning("%s", identity.advice(kept))
             next_warning = clock() + _WARNING_SECONDS
+
+
+async def note_stale_journals(me: Node, refs: Refs, objects: Callable[[], Objects]) -> NoReturn:
+    """Start a new history once this node's member has set a stale journal aside, and keep the objects of its writes."""
+
+    async def stamp(note: Path) -> None:
+        if found := await identity.read(refs):
+            why = f"{me.name} ran a stale store from an old disk, whose refs are set aside in {note.parent}"
+            await identity.stamp(refs, objects(), found.store, salvaged=True, why=why)
+            note.unlink(missing_ok=True)
+
+    while True:
+        with suppress(OSError):
+            for note in await asyncio.to_thread(files.untold, folder_of(me)):
+                note.touch()  # If it could not be deleted, every process would start again without end.
+                await when_available(partial(stamp, note))
+        await asyncio.sleep(WATCH_SECONDS)
 
 
 async def note_salvage(cluster: Cluster) -> None:

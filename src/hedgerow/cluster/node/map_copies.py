@@ -6,6 +6,7 @@ Only the supervisor asks the journal at intervals, which keeps an idle node quie
 import asyncio
 import os
 from contextlib import suppress
+from itertools import compress, count
 from pathlib import Path
 from typing import NoReturn
 
@@ -54,14 +55,21 @@ async def learn_from_others(cluster: Cluster, live: LiveMap, supervisors: Superv
     nodes = list(
         {node.address("supervisor"): node for node in (*live.nodes.values(), *cluster.nodes)}.values()
     )
-    versions = {
-        node: status.map_version
+    ages = {
+        node: age
         for node, status in zip(nodes, await supervisors.statuses(nodes), strict=True)
-        if status and status.map_version > live.map.version and live.map.origin in ("", status.map_origin)
+        if status and live.map.origin in ("", status.map_origin)
+        if (age := (status.voters_term, status.map_version)) > live.map.age
     }
-    if versions:
+    if ages:
         with suppress(Unavailable):
-            live.offer(await supervisors.map(max(versions, key=versions.__getitem__)))
+            hear_of(live, await supervisors.map(max(ages, key=ages.__getitem__)))
+
+
+def hear_of(live: LiveMap, map: Map) -> None:
+    """Only the refs themselves can give a process the map of another origin."""
+    if live.map.origin in ("", map.origin):
+        live.offer(map)
 
 
 async def follow_supervisor(live: LiveMap) -> NoReturn:
@@ -72,8 +80,7 @@ async def follow_supervisor(live: LiveMap) -> NoReturn:
     while True:
         if (checksum := os.pread(file, _SUM_BYTES, 0)) != seen and (map := _read(path)):
             seen = checksum
-            if live.map.origin in ("", map.origin):  # Other refs make the process start again.
-                live.offer(map)
+            hear_of(live, map)
         await asyncio.sleep(_POLL_SECONDS)
 
 
@@ -98,6 +105,30 @@ class MapCopies:
             if not is_fresh:
                 await learn_from_others(self._cluster, self._live, self._supervisors)
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def tell_of_voters(self) -> NoReturn:
+        """A node on a disk from before they changed knows of nobody to ask.
+
+        Each round goes to one node in turn, and to all that were silent or behind when last asked.
+        """
+        informed: set[Node] = set()
+        turns = count(os.getpid())
+        while True:
+            others = [node for node in self._live.nodes.values() if node != self._live.me]
+            if others and self._live.map.voters_term:
+                informed.discard(others[next(turns) % len(others)])
+                due = [node for node in others if node not in informed]
+                informed.update(compress(due, await asyncio.gather(*map(self._inform, due))))
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _inform(self, node: Node) -> bool:
+        """Returns whether it knew."""
+        status, map = await self._supervisors.status(node), self._live.map
+        if status and status.voters_term < map.voters_term and status.map_origin in ("", map.origin):
+            with suppress(Unavailable):
+                await self._supervisors.tell(node, map)
+            return False
+        return bool(status)
 
     async def keep_saved(self) -> NoReturn:
         while True:

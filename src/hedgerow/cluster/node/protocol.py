@@ -77,6 +77,7 @@ class Status(msgspec.Struct):
     serial: str = ""
     map_origin: str = ""
     map_version: int = 0
+    voters_term: int = 0
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""
@@ -125,6 +126,9 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
 
     async def map(self, node: Node) -> Map:
         return await self._call(node, "map", None, Map, _USAGE_S)
+
+    async def tell(self, node: Node, map: Map) -> None:
+        await self._call(node, "map", map, type(None), _USAGE_S)
 
     async def waive(self, node: Node, waiver: Waiver) -> None:
         await self._call(node, "waiver", waiver, type(None), _USAGE_S)

@@ -20,7 +20,7 @@ from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cluster import journal
 from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.record import State
+from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.node import admission, migration
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
@@ -29,7 +29,7 @@ from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.loads import front_environments
 from hedgerow.cluster.node.looks import look_environment
-from hedgerow.cluster.node.map_copies import MapCopies, connect, learn_from_others
+from hedgerow.cluster.node.map_copies import MapCopies, connect, hear_of, learn_from_others
 from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
@@ -100,9 +100,10 @@ class _Supervisor:
         self._roles_of: Callable[[Node], Sequence[str]] = worker_roles
         self._restarts: Counter[str] = Counter()
         self._file = cluster.digest()
+        self._ended = asyncio.Event()
         self._was_member = journal.folder_of(me).exists()
         is_founder = me.refs and not me.serial
-        self._founding = Founding(cluster, me, self._folder, supervisors) if is_founder else None
+        self._founding = Founding(cluster, me, self._folder, supervisors, self._live) if is_founder else None
 
     async def run(self, roles: Callable[[Node], Sequence[str]], unlist: Callable[[set[str]], None]) -> Node:
         """It returns only if the node proves to be another machine of the map."""
@@ -111,6 +112,7 @@ class _Supervisor:
             stack.push_async_callback(self._peers.close)
             # Taking the port comes first: it fails if this node is already running, in whatever release.
             stack.push_async_callback((await self._listen()).cleanup)
+            stack.callback(self._ended.set)
             if not self._live.map.version:
                 await learn_from_others(cluster, self._live, self._supervisors)
             if self._folder.predates_maps() and not self._live.map.version:
@@ -136,7 +138,8 @@ class _Supervisor:
         workers = (self._live.run_with(partial(self._count, it), partial(self._run, it)) for it in _WORKERS)
         member = self._live.run_with(lambda: self._is_member() or None, lambda _: self._run_member())
         address = self._live.run_with(lambda: self._live.map.origin or None, self._give_address)
-        return [address, self._log_waits(), self._copies.follow(), self._keep_folder(), member, *workers]
+        maps = self._copies.follow(), self._copies.tell_of_voters()
+        return [address, self._log_waits(), *maps, self._keep_folder(), member, *workers]
 
     async def _await_other_identity(self) -> Node:
         while self._state() != "retired":
@@ -186,7 +189,8 @@ class _Supervisor:
     async def _keep_folder(self) -> NoReturn:
         """A founder's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
         while not self._folder.has_joined():
-            if self._live.map.version and self._state() and not (self._founding and self._is_member()):
+            is_listed = self._live.map.version and self._state() not in (None, "retired")
+            if is_listed and not (self._founding and self._is_member()):
                 with contextlib.suppress(OSError):
                     self._folder.mark_joined()
                     break
@@ -211,6 +215,9 @@ class _Supervisor:
         return runner
 
     async def _answer(self, request: web.BaseRequest) -> web.Response:
+        if self._ended.is_set():  # A connection that was in its handshake outlives the listener.
+            (farewell := web.Response(status=503, text="it is starting again")).force_close()
+            return farewell
         reply: object = None
         try:
             match request.method, request.path:
@@ -220,6 +227,8 @@ class _Supervisor:
                     reply = await asyncio.to_thread(measure, Path(self._me.data), self._roles())
                 case "GET", "/map":
                     reply = self._live.map
+                case "POST", "/map":
+                    hear_of(self._live, msgspec.json.decode(await request.content.read(), type=Map))
                 case "POST", "/waiver":
                     if self._founding:
                         self._founding.waive(msgspec.json.decode(await request.read(), type=Waiver))
@@ -236,6 +245,7 @@ class _Supervisor:
         status.file, status.serial = self._file, self._me.serial
         status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
         status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
+        status.voters_term = self._live.map.voters_term
         status.founding = self._founding.state() if self._founding else None
         if self._live.map.runs_journal(self._me.id):
             status.is_voter = False

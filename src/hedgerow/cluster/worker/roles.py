@@ -31,7 +31,13 @@ from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.map.stored import StoredMap
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.identity import IdentityWatch, check_bucket, stamp_forever, when_available
+from hedgerow.cluster.node.identity import (
+    IdentityWatch,
+    check_bucket,
+    note_stale_journals,
+    stamp_forever,
+    when_available,
+)
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.map_copies import connect, follow_supervisor
 from hedgerow.cluster.node.reach import Prober
@@ -188,7 +194,8 @@ async def run_keeper(
         lambda name: is_garbage(engine, name),
         None if cluster.s3 else roll,
     )
-    await asyncio.gather(keeping, collect(), remove_when_unused(live))
+    noting = note_stale_journals(me, refs, partial(open_objects, cluster, me, peers))
+    await asyncio.gather(keeping, noting, collect(), remove_when_unused(live))
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
@@ -248,14 +255,19 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
 
     watcher = IdentityWatch(me, refs, partial(check_bucket, cluster, peers), read_map)
     # The journal's process remembers nothing but the refs themselves.
-    watching = [] if role == "journal" else [_end_with_history(watcher)]
+    watching = [] if role == "journal" else [_end_with_history(watcher, refs)]
     running = _ROLES[role](cluster, peers.live.me, peers, refs, watcher)
     await asyncio.gather(running, follow_supervisor(peers.live), *watching)
 
 
-async def _end_with_history(watcher: IdentityWatch) -> None:
-    """The supervisor starts another process, which remembers nothing."""
+async def _end_with_history(watcher: IdentityWatch, refs: JournalRefs) -> None:
+    refs.on_parting = _start_again
     await watcher.watch()
+    _start_again()
+
+
+def _start_again() -> None:
+    """The supervisor starts another process, which remembers nothing."""
     logger.warning("the refs have gone back in time or been replaced, so this process starts again")
     os._exit(1)
 

@@ -1,11 +1,16 @@
 """Batches, and the stretch of them that a member has in memory."""
 
 import struct
+from bisect import bisect_left
 from typing import NamedTuple, TypeAlias
 
 import msgspec
 from blake3 import blake3
 
+from hedgerow.cluster.journal.consensus.lineage import Lineage
+
+KEPT_TERMS = 4096
+"""How many of its last terms a journal remembers. Each takes about 40 bytes of a checkpoint."""
 _NUMBERS = struct.Struct("<qQ")
 _OVERHEAD_BYTES = 400
 """What a batch takes in memory beside its body."""
@@ -32,6 +37,25 @@ class Change(NamedTuple):
     since: Position
     """Of the batch that brought the voters, or of a later checkpoint."""
     voters: Voters
+    lineage: Lineage = ()
+
+
+class Term(NamedTuple):
+    number: int
+    life: int
+    """That of its leader. Another history may have a term of the same number."""
+    after: Position
+    """Where the term before it ended."""
+
+
+class Ancestry(NamedTuple):
+    """What a journal remembers of the batches that it no longer has. Up to 0.7.0 that was nothing."""
+
+    lineage: Lineage = ()
+    terms: tuple[Term, ...] = ()
+
+
+NO_ANCESTRY = Ancestry()
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -41,25 +65,42 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The changes of its transactions. A term's opening batch has none."""
     voters: Voters = ()
     """Those from this batch on, if they change. Only an opening batch has any."""
+    life: int = 0
+    """In an opening batch, that of the leader."""
+    lineage: Lineage = ()
+    """With `voters`, the steps that have led to them."""
 
     @classmethod
-    def make(cls, after: Position, term: int, revision: int, body: bytes, voters: Voters = ()) -> "Batch":
+    def make(
+        cls,
+        after: Position,
+        term: int,
+        revision: int,
+        body: bytes,
+        voters: Voters = (),
+        life: int = 0,
+        lineage: Lineage = (),
+    ) -> "Batch":
         content = body + "\0".join(voters).encode() if voters else body
+        if life:
+            content += msgspec.msgpack.encode((life, lineage))
         digest = blake3(after.digest + _NUMBERS.pack(term, revision) + content).digest(16)
-        return cls(after, Position(term, revision, digest), body, voters)
+        return cls(after, Position(term, revision, digest), body, voters, life, lineage)
 
     def is_intact(self) -> bool:
-        return self == Batch.make(self.after, self.end.term, self.end.revision, self.body, self.voters)
+        term, revision, _ = self.end
+        return self == Batch.make(self.after, term, revision, self.body, self.voters, self.life, self.lineage)
 
 
 class Chain:
     """The batches from `base` to `tail`. Those up to `committed` are in every later leader's journal."""
 
-    def __init__(self, base: Position, voters: Voters = ()) -> None:
+    def __init__(self, base: Position, voters: Voters = (), ancestry: Ancestry = NO_ANCESTRY) -> None:
         self.base = self.committed = self.tail = base
         self._next: dict[Position, Batch] = {}
         self._offsets = {base: 0}
-        self._changes = [Change(base, voters)]
+        self._changes = [Change(base, voters, ancestry.lineage)]
+        self._terms = list(ancestry.terms)
 
     @property
     def voters(self) -> Voters:
@@ -67,16 +108,42 @@ class Chain:
         return self._changes[-1].voters
 
     def change_at(self, position: Position) -> Change:
+        if (last := self._changes[-1]).since <= position:
+            return last
         return next(it for it in reversed(self._changes) if it.since <= position)
+
+    def ancestry_at(self, position: Position) -> Ancestry:
+        terms = self._terms[: bisect_left(self._terms, (position.term + 1,))]
+        return Ancestry(self.change_at(position).lineage, tuple(terms[-KEPT_TERMS:]))
+
+    def life_at(self, position: Position) -> int:
+        """That of the leader of this journal's term of that number, or 0."""
+        at = bisect_left(self._terms, (position.term,))
+        return next((it.life for it in self._terms[at : at + 1] if it.number == position.term), 0)
+
+    def descends_from(self, position: Position, life: int) -> bool | None:
+        """Whether a position, in a term that this life led, is in the journal. None if it is too old to tell."""
+        if position.term <= 0 or position in self:
+            return True
+        if position >= self.base:
+            return False
+        if not self._terms or position <= self._terms[0].after:
+            return False if life and len(self._terms) < KEPT_TERMS else None
+        at = bisect_left(self._terms, (position.term + 1,))
+        end = min(self._terms[at].after, self.base) if at < len(self._terms) else self.base
+        return 0 != life == self.life_at(position) and (position == end or position.revision < end.revision)
 
     def __contains__(self, position: Position) -> bool:
         return position in self._offsets
+
+    def would_undo(self, batch: Batch) -> bool:
+        return batch.after < self.committed and batch.end not in self._offsets
 
     def add(self, batch: Batch) -> bool:
         """Put a batch after its parent, in place of any fork there. Returns whether it is new."""
         if batch.end in self._offsets:
             return False
-        if batch.after < self.committed:
+        if self.would_undo(batch):
             raise ValueError(f"a batch after {batch.after} would undo what was committed: {self.committed}")
         fork = batch.after
         while cut := self._next.pop(fork, None):
@@ -84,8 +151,12 @@ class Chain:
             del self._offsets[fork]
             if cut.voters:
                 self._changes.pop()
+            if cut.life:
+                self._terms.pop()
         if batch.voters:
-            self._changes.append(Change(batch.end, batch.voters))
+            self._changes.append(Change(batch.end, batch.voters, batch.lineage))
+        if batch.life:
+            self._terms.append(Term(batch.end.term, batch.life, batch.after))
         self._offsets[batch.end] = self._offsets[batch.after] + len(batch.body) + _OVERHEAD_BYTES
         self._next[batch.after], self.tail = batch, batch.end
         return True
@@ -110,3 +181,4 @@ class Chain:
         while self.bytes_between(self.base, self.committed) > keep_bytes:
             del self._offsets[self.base]
             self.base = self._next.pop(self.base).end
+        del self._terms[: max(bisect_left(self._terms, (self.base.term,)) - KEPT_TERMS, 0)]

@@ -4,11 +4,12 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Position, Voters
-from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats
+from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats, Standing
 
 _REPORT_TICKS = 5
 _TURN_TICKS = 2
 """What a candidate leaves to each better one, which may have stood a tick later."""
+_LATER = "a later journal than this, since the voters have changed"
 
 
 class Order(NamedTuple):
@@ -26,9 +27,9 @@ def are_foreign(store: str, other: str) -> bool:
     return bool(store and other and store != other)
 
 
-def _rank(report: Report) -> tuple[int, Position, int]:
+def _rank(report: Report) -> tuple[int, tuple[bool, Position], int]:
     """Equals draw lots, which are the same to all who hear them, and new in each term."""
-    return -report.handicap, report.tail, hash((report.life, report.promise))
+    return -report.handicap, report.worth, hash((report.life, report.promise))
 
 
 class Election:
@@ -44,6 +45,8 @@ class Election:
         self.asked = [name for name in dict.fromkeys([*voters, newcomer or me]) if name != me]
         self.reports: dict[str, Report] = {}
         """Once the votes are asked, they no longer change."""
+        self.standings: dict[str, Standing] = {}
+        """As each was reported, before it was weighed."""
         self.term = 0
         """Set when the votes are asked."""
         self.voted: set[str] = set()
@@ -63,19 +66,21 @@ class Election:
             oldest = self.ticks - _REPORT_TICKS
             self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
 
-    def hear(self, sender: str, report: Report) -> None:
+    def hear(self, sender: str, report: Report, standing: Standing | None = None) -> None:
         """One that is not asked has no say, but may prove that the candidate's voters are of the past."""
         if self.term:
             return
         if sender == self._me or sender in self.asked:
             self.reports[sender], self._heard_at[sender] = report, self.ticks
+            self.standings[sender] = standing or report.standing
         else:
             self.compare(report.store, report.committed)
 
     def compare(self, store: str, committed: Position) -> None:
         """A candidate that lacks what is known to be committed does not go on, whoever would vote for it."""
         mine = self.reports[self._me]
-        if committed > mine.tail and not (are_foreign(store, mine.store) or self.order.salvage):
+        lacks = mine.is_outdated or (committed > mine.tail and not are_foreign(store, mine.store))
+        if lacks and not self.order.salvage:
             self._outdated_until = self.ticks + _REPORT_TICKS
 
     def highest_promise(self) -> int:
@@ -119,7 +124,9 @@ class Election:
     def is_outdone(self) -> bool:
         """Whether another member has a better journal of this store."""
         mine = self.reports[self._me]
-        return any(r.tail > mine.tail and not are_foreign(r.store, mine.store) for r in self.reports.values())
+        return any(
+            r.worth > mine.worth and not are_foreign(r.store, mine.store) for r in self.reports.values()
+        )
 
     def has_won(self) -> bool:
         return self._quorum()(self._me, self.voted)
@@ -130,13 +137,15 @@ class Election:
     def waiting_for(self) -> str:
         if self._me not in self._voters:
             return "a leader, since this member does not vote"
+        if self._me in self.reports and self.reports[self._me].is_outdated and not self.order.salvage:
+            return _LATER
         if missing := [name for name in self._needed() if name not in self.reports]:
             return f"the journal's member in {', '.join(missing)}, since there is no quorum"
         if self._me in self.reports and not self._has_sound_majority():
             lacking = sorted(set(self._voters) - self._sound())
             return f"an intact journal of this store in {', '.join(lacking)}"
         if self.ticks <= self._outdated_until:
-            return "a later journal than this, since the voters have changed"
+            return _LATER
         return "a leader to be elected"
 
     def _backers(self, candidate: str) -> set[str]:
@@ -144,7 +153,7 @@ class Election:
         return {
             name
             for name, report in self.reports.items()
-            if report.is_free and (report.tail <= its.tail or are_foreign(report.store, its.store))
+            if (report.is_free and report.worth <= its.worth) or are_foreign(report.store, its.store)
         }
 
     def _quorum(self) -> Callable[[str, set[str]], bool]:

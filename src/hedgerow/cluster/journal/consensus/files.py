@@ -2,7 +2,7 @@
 
     checkpoint-N   the map at a committed position. It appears by a rename, once it and `batches-N` are synced.
     batches-N      one `_Record` for each sync. The first repeats the standing, and any batches after that position.
-    set-aside/     files that were damaged, or of another store
+    set-aside/     files that were damaged, of another store, or of a history that has parted from the cluster's
 
 A member starts from its newest checkpoint, and the batches of that generation and of all later ones. Nothing is ever
 overwritten: a batch whose parent is not the last one cuts off the fork.
@@ -21,18 +21,28 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
+from hedgerow.cluster.journal.consensus.chain import (
+    BLANK,
+    NO_ANCESTRY,
+    Ancestry,
+    Batch,
+    Chain,
+    Position,
+    Voters,
+)
 from hedgerow.cluster.journal.consensus.election import are_foreign
 from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
 from hedgerow.cluster.journal.consensus.key_map import Rows, pieces
 from hedgerow.cluster.journal.consensus.member import Saved, store_id
-from hedgerow.cluster.journal.consensus.messages import Standing, Write
+from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
 from hedgerow.storage import own_files
 from hedgerow.storage.refs import Entry
 from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
 _FILES = re.compile(rf"({_CHECKPOINT}|{_BATCHES})[0-9]{{8}}(\.new)?")
+_UNTOLD = "untold"
+"""Among files that were set aside, until the cluster has noted that they are stale."""
 _PAGE_ROWS = 1000
 _REPLACE_ATTEMPTS = 5
 _SYNCED = os.O_WRONLY | os.O_DSYNC
@@ -46,6 +56,7 @@ class _Head(msgspec.Struct, frozen=True, array_like=True):
     position: Position
     count: int
     voters: Voters = ()
+    ancestry: Ancestry = NO_ANCESTRY
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True):
@@ -72,17 +83,23 @@ class Image(NamedTuple):
     rows: int
     pages: Iterable[bytes]
     voters: Voters
+    ancestry: Ancestry
 
     @classmethod
-    def of(cls, rows: Rows, voters: Voters = ()) -> "Image":
+    def of(cls, rows: Rows, voters: Voters = (), ancestry: Ancestry = NO_ANCESTRY) -> "Image":
         """In pieces, each of which is quick to encode and to decode."""
         encoded = (_encode(it) for page in pages(rows) for it in pieces(page))
-        return cls(store_id(rows), len(rows), encoded, voters)
+        return cls(store_id(rows), len(rows), encoded, voters, ancestry)
 
 
 def exists(folder: Path) -> bool:
     """Whether a journal has been founded or copied here, even if it is damaged now."""
     return bool(_generations(folder, _CHECKPOINT) or _generations(folder, _BATCHES))
+
+
+def untold(folder: Path) -> list[Path]:
+    """A file beside each stale journal that was set aside. Delete it once the cluster knows."""
+    return sorted(folder.glob(f"{_ASIDE}/*/{_UNTOLD}"))
 
 
 def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int = 0) -> None:
@@ -155,14 +172,24 @@ class Files:
             if snapshot := write.snapshot:
                 standing = writes[at - 1].standing if at else self._standing
                 is_sound = standing.is_sound and not are_foreign(standing.store, write.standing.store)
-                standing = replace(write.standing, is_sound=is_sound)
-                self.replace_all(standing, snapshot.position, snapshot.state, [], snapshot.voters)
+                if write.fate != "replaced":
+                    self._set_aside(write.fate)
+                standing = replace(write.standing, is_sound=is_sound and write.fate != "stale")
+                self.replace_all(
+                    standing, snapshot.position, snapshot.state, [], snapshot.voters, snapshot.ancestry
+                )
                 batches.clear()
             batches += write.batches
         self._append(_Record(writes[-1].standing, writes[-1].committed, batches))
 
     def replace_all(
-        self, standing: Standing, position: Position, rows: Rows, batches: list[Batch], voters: Voters = ()
+        self,
+        standing: Standing,
+        position: Position,
+        rows: Rows,
+        batches: list[Batch],
+        voters: Voters = (),
+        ancestry: Ancestry = NO_ANCESTRY,
     ) -> None:
         """Put this journal in place of the one on disk, which stays whole until then.
 
@@ -170,8 +197,21 @@ class Files:
         """
         for _ in range(_REPLACE_ATTEMPTS - 1):
             with suppress(FileNotFoundError):
-                return self._replace_all(standing, position, Image.of(rows, voters), batches)
-        return self._replace_all(standing, position, Image.of(rows, voters), batches)
+                return self._replace_all(standing, position, Image.of(rows, voters, ancestry), batches)
+        return self._replace_all(standing, position, Image.of(rows, voters, ancestry), batches)
+
+    def _set_aside(self, fate: Fate) -> None:
+        """A copy is on disk before the journal is replaced, so that no crash can lose both."""
+        aside = self._folder / _ASIDE / f"parted-{self._generation}"
+        aside.mkdir(parents=True, exist_ok=True)
+        with self._finishing:
+            for path in own_files.files(self._folder, _FILES):
+                if not path.suffix:
+                    _publish(aside / path.name, [path.read_bytes()])
+        if fate == "stale":
+            _publish(aside / _UNTOLD, [])
+        sync_folder(aside.parent)
+        sync_folder(self._folder)
 
     def _replace_all(
         self, standing: Standing, position: Position, image: Image, batches: list[Batch]
@@ -206,7 +246,8 @@ class Files:
         """Write a generation's checkpoint, and remove or `keep` the older files. Writes may go on meanwhile."""
 
         def frames() -> Iterator[bytes]:
-            yield (framed := frame(_encode(_Head(image.store, position, image.rows, image.voters)), 0))
+            head = _Head(image.store, position, image.rows, image.voters, image.ancestry)
+            yield (framed := frame(_encode(head), 0))
             offset = len(framed)
             for page in image.pages:
                 yield (framed := frame(page, offset))

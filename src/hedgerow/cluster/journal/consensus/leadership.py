@@ -1,9 +1,10 @@
 """What the leader of one term knows of each member, and what it sends them."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Chain, Position
+from hedgerow.cluster.journal.consensus.lineage import Line
 from hedgerow.cluster.journal.consensus.messages import (
     AWAY,
     NO_SEAT,
@@ -43,11 +44,20 @@ class _Progress:
 
 
 class Leadership:
-    def __init__(self, me: str, voters: Sequence[str], term: int, seats: Seats, chain: Chain) -> None:
+    def __init__(
+        self,
+        me: str,
+        voters: Sequence[str],
+        term: int,
+        seats: Seats,
+        chain: Chain,
+        line: Callable[[], Line] = Line,
+    ) -> None:
         self.term = term
         self._me = me
         self._seats = seats
         self._chain = chain
+        self._ask_line, self._line = line, line()
         self._majority = len(voters) // 2 + 1
         self._voters = {name: _Progress(chain.tail, chain.tail) for name in voters}
         self._others = {name: progress for name, progress in self._voters.items() if name != me}
@@ -96,12 +106,13 @@ class Leadership:
 
     def hurry(self) -> None:
         """The next letters go to everyone."""
+        self._line = self._ask_line()
         for progress in (self._others | self._learners).values():
             progress.is_due = True
 
     def silences(self) -> dict[str, int]:
         """In ticks, of the other voters that have a seat."""
-        return {name: it.silence for name, it in self._others.items() if self._seats[name].life > 0}
+        return {name: it.silence for name, it in self._others.items() if self._seats.get(name, NO_SEAT).life > 0}
 
     def give_up(self, name: str) -> None:
         """Do not wait out the silence of a member that is known to have ended."""
@@ -114,7 +125,7 @@ class Leadership:
         return {
             name: seat
             for name, progress in self._others.items()
-            if (seat := self._seats[name]).life != AWAY
+            if (seat := self._seats.get(name, NO_SEAT)).life != AWAY
             and progress.silence >= (1 if seat.life == VACANT else AWAY_TICKS)
         }
 
@@ -166,7 +177,14 @@ class Leadership:
             batches = chain.between(after, end, _APPEND_BYTES) if self._has_room(progress) else []
             if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
                 append = Append(
-                    self.term, after, tuple(batches), chain.committed, round_, self._seats, is_deaf
+                    self.term,
+                    after,
+                    tuple(batches),
+                    chain.committed,
+                    round_,
+                    self._seats,
+                    is_deaf,
+                    self._line,
                 )
                 letters.append((name, append))
                 progress.is_due, progress.round_sent = False, round_
@@ -180,9 +198,9 @@ class Leadership:
         return progress
 
     def _snapshot(self, missed: Missed) -> Snapshot:
-        position = self._chain.committed
-        voters = self._chain.change_at(position).voters
-        return Snapshot(self.term, missed.life, missed.committed, position, self._seats, voters=voters)
+        chain, position = self._chain, self._chain.committed
+        descent = chain.change_at(position).voters, chain.ancestry_at(position), self._line, chain.base
+        return Snapshot(self.term, missed.life, missed.committed, position, self._seats, None, *descent)
 
     def _is_far_behind(self, progress: _Progress) -> bool:
         chain = self._chain

@@ -15,7 +15,7 @@ from hedgerow.cluster.journal.consensus.key_map import Changes, KeyMap, Row, Row
 from hedgerow.cluster.journal.consensus.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.cluster.journal.consensus.replica import Replica
 from hedgerow.cluster.journal.consensus.witness import Witness
-from hedgerow.storage.refs import LATEST, REIGN, Guard
+from hedgerow.storage.refs import LATEST, MAP, REIGN, Guard
 
 MAX_BATCHES_IN_FLIGHT = 2
 """While this many are not yet committed, transactions gather for the next."""
@@ -59,6 +59,7 @@ class Member:
         self, me: str, founders: Sequence[str], life: int, saved: Saved, witness: Witness | None = None
     ) -> None:
         self.replica = Replica(me, founders, life, saved.standing, saved.chain, witness)
+        self.replica.kinship.inherited = self._voters_term_at
         self.table = KeyMap(saved.rows)
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None
@@ -104,6 +105,14 @@ class Member:
         if LATEST in keys:
             rows[keys.index(LATEST)] = b"", self.applied.revision
         return rows
+
+    def map_at(self, position: Position) -> bytes | None:
+        """The cluster's map. A member that starts may not know that its last batches were committed."""
+        later = KeyMap({})
+        for batch in self.replica.chain.between(self.applied, position):
+            later.apply(batch)
+        row = later.get(MAP) or self.table.get(MAP)
+        return row[0] if row else None
 
     def receive(self, sender: str, message: Message) -> None:
         chain = self.replica.chain
@@ -152,6 +161,10 @@ class Member:
         self.applied = chain.committed
         if not self.replica.standing.store:
             self._learn_store()
+
+    def _voters_term_at(self, position: Position) -> int:
+        stored = self.map_at(position)
+        return int(msgpack.decode(stored).get("voters_term", 0)) if stored else 0
 
     def _learn_store(self) -> None:
         self.replica.learn_store(store_id(self.table))

@@ -4,11 +4,20 @@ A *life* is a random number that a member's process draws when it starts. Messag
 outlast a restart. A member may have several lives at once, as when its machine is cloned, and a message may reach any.
 """
 
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import msgspec
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Position, Voters
+from hedgerow.cluster.journal.consensus.chain import (
+    BLANK,
+    NO_ANCESTRY,
+    Ancestry,
+    Batch,
+    Chain,
+    Position,
+    Voters,
+)
+from hedgerow.cluster.journal.consensus.lineage import Line
 
 
 class Seat(NamedTuple):
@@ -45,7 +54,9 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False)
 
 
 class Poll(_Message, frozen=True):
-    """Asks for a `Report`, and changes nothing."""
+    """Asks for a `Report`."""
+
+    line: Line = Line()
 
 
 class Report(_Message, frozen=True):
@@ -60,6 +71,21 @@ class Report(_Message, frozen=True):
     seats: Seats
     handicap: int
     committed: Position = BLANK
+    line: Line = Line()
+    committed_life: int = 0
+    tail_life: int = 0
+    """Those of the leaders that wrote these positions."""
+    is_outdated: bool = False
+    """Set by whoever hears it, if the journal lacks a change of voters."""
+
+    @property
+    def worth(self) -> tuple[bool, Position]:
+        """The better of two journals has more."""
+        return not self.is_outdated, self.tail
+
+    @property
+    def standing(self) -> Standing:
+        return Standing(self.promise, self.is_sound, self.store, self.seats)
 
 
 class VoteRequest(_Message, frozen=True):
@@ -73,6 +99,8 @@ class VoteRequest(_Message, frozen=True):
     standing: Standing
     """With `life`, what the receiver reported. If either has changed, it refuses."""
     seats: Seats
+    line: Line = Line()
+    is_salvage: bool = False
 
 
 class Vote(_Message, frozen=True):
@@ -101,6 +129,7 @@ class Append(_Message, frozen=True):
     seats: Seats
     is_deaf: bool = False
     """Whether the sender has stopped hearing a majority. Its followers then count the time as silence."""
+    line: Line = Line()
 
 
 class Ack(_Message, frozen=True):
@@ -134,7 +163,14 @@ class Snapshot(_Message, frozen=True):
     state: Any = None
     """The map at `position`. A replica neither fills it in nor looks at it."""
     voters: Voters = ()
-    """Those at `position`."""
+    ancestry: Ancestry = NO_ANCESTRY
+    """Both as of `position`."""
+    line: Line = Line()
+    base: Position = BLANK
+    """The leader has looked for `replaces` among all its batches since this."""
+
+    def chain(self) -> Chain:
+        return Chain(self.position, self.voters, self.ancestry)
 
 
 class Synced(_Message, frozen=True):
@@ -149,6 +185,9 @@ Message: TypeAlias = Poll | Report | VoteRequest | Vote | Refusal | Append | Ack
 Letter: TypeAlias = tuple[str, Message]
 """A message, and the member that it is for."""
 
+Fate: TypeAlias = Literal["replaced", "set aside", "stale"]
+"""Of the files that a snapshot takes the place of. Stale ones are set aside too, and the operator is told."""
+
 
 class Write(msgspec.Struct, frozen=True, gc=False):
     """Writes are synced in order. A crash may leave a write's snapshot without the rest, and splits it no further."""
@@ -160,3 +199,4 @@ class Write(msgspec.Struct, frozen=True, gc=False):
     committed: Position
     letters: list[Letter]
     """To be sent once it is synced, and not before."""
+    fate: Fate = "replaced"

@@ -27,6 +27,11 @@ emptied, damaged, or put back to last week while its process was not running.
 9. Majorities and "all" are of the *voters* that a journal last recorded, committed or not. A leader whose opening batch
    is committed may win one more term, whose opening batch adds or removes one. A majority of the new voters, and any
    that is added, have synced its last opening batch from their seats. Others, the *learners*, count for nothing.
+10. A journal that lacks a committed change of voters is *outdated*, whatever its term. A member that knows so of a
+   journal, be it its own, does not let it lead, and votes for any that has the change. Every message passes that on.
+11. A snapshot takes the place of a journal only if it descends from all that this has committed. If not, the two have
+   *parted*. One that is outdated or not sound then sets its files aside. Any other keeps them, and waits for an
+   operator. A salvage outdates every journal that lacks it.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
@@ -56,7 +61,9 @@ its own leader's opening batch. A majority of such a set is at least half of the
 first term that seats a skipped member again, since that is later than the candidate's journal, or it would know.
 
 So the bad must be a minority of the candidate's voters, also if those are of the past. Three founders of nine, all on
-old disks, cannot tell by themselves. They wait if they hear of anything later: see `listening_ticks` and `floor`.
+old disks, cannot tell by themselves. They wait if they hear of anything later: see `listening_ticks` and `floor`. If
+they do not, they start a second history. Rule 10 ends it at its first meeting with the true one, and takes no vote from
+that: whoever has the last committed batch is never outdated. Rule 11 holds however many disks are bad.
 
 Ticks, ranks and refusals only decide who tries, and when. `tests/consensus` checks models of these rules exhaustively,
 and this code in a simulator.
@@ -68,11 +75,14 @@ from msgspec.structs import astuple, replace
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
 from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
+from hedgerow.cluster.journal.consensus.kinship import Kinship
 from hedgerow.cluster.journal.consensus.leadership import Leadership
+from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP, Line, Lineage, Step
 from hedgerow.cluster.journal.consensus.messages import (
     NO_SEAT,
     Ack,
     Append,
+    Fate,
     Letter,
     Message,
     Missed,
@@ -102,8 +112,6 @@ _HAND_OVER_TICKS = 50
 """A leader that is not wanted, and was elected again all the same, serves this long before it tries anew."""
 _ORDER_TICKS = 300
 _MOST_VOTING_TICKS = 48
-_SALVAGE_LEAP = 1 << 32
-"""A salvage skips this many terms and revisions, so that it does not use again those of the batches that it loses."""
 
 
 class Replica:
@@ -138,6 +146,9 @@ class Replica:
         """It asks for no votes until so many have passed, in which later voters than it knows of can speak up."""
         self.floor = BLANK
         """What is known, from outside its disk, to be committed. With less, it asks for no votes."""
+        self.kinship = Kinship(lambda: self.chain, lambda: self.standing.store)
+        self._spurned: tuple[str, int] | None = None
+        """The leader and the term whose snapshot it has refused."""
         self._founders = tuple(sorted(founders))
         self._life = life
         self._witness = witness if witness and witness.vouches_for(standing, chain.tail) else Witness()
@@ -155,9 +166,10 @@ class Replica:
         """With `_round` and `_matched`, how far this member has followed the leader of the term that it promised."""
         self._letters: list[Letter] = []
         self._snapshot: Snapshot | None = None
+        self._fate: Fate = "replaced"
         self._batches: list[Batch] = []
         self._held: list[Letter] = []
-        """With `_snapshot` and `_batches`, the next `Write`."""
+        """With `_snapshot`, `_fate` and `_batches`, the next `Write`."""
 
     @property
     def voters(self) -> Voters:
@@ -184,7 +196,7 @@ class Replica:
             case Snapshot():
                 self._on_snapshot(sender, message)
             case Poll():
-                self._on_poll(sender)
+                self._on_poll(sender, message)
             case Report():
                 self._on_report(sender, message)
             case VoteRequest():
@@ -198,6 +210,8 @@ class Replica:
         self._resigned_ticks -= 1
         self.listening_ticks -= 1
         self._polled_back.clear()
+        self.kinship.tick()
+        self._judge_itself()
         if self.leadership:
             self.leadership.teach(self.goal.wanted)
             self.leadership.tick()
@@ -227,10 +241,12 @@ class Replica:
         self._order, self._order_ticks = order, _ORDER_TICKS
         self._stand_down()
 
-    def propose(self, revision: int, body: bytes, voters: Voters = ()) -> Position:
+    def propose(
+        self, revision: int, body: bytes, voters: Voters = (), life: int = 0, lineage: Lineage = ()
+    ) -> Position:
         assert self.leadership
         term = self.leadership.term
-        self._add(Batch.make(self.chain.tail, term, revision, body, voters))
+        self._add(Batch.make(self.chain.tail, term, revision, body, voters, life, lineage))
         self._once_synced(self.me, Synced(term, self.chain.tail, True))
         return self.chain.tail
 
@@ -264,18 +280,46 @@ class Replica:
             letters += self.leadership.letters(self._own_round)
         if not self._held:
             return letters, None
-        write = Write(self._snapshot, self.standing, self._batches, self.chain.committed, self._held)
-        self._snapshot, self._batches, self._held = None, [], []
+        write = Write(
+            self._snapshot, self.standing, self._batches, self.chain.committed, self._held, self._fate
+        )
+        self._snapshot, self._fate, self._batches, self._held = None, "replaced", [], []
         return letters, write
+
+    # Ancestry
+
+    def _hear(self, sender: str, line: Line) -> bool:
+        is_kin = self.kinship.hear(sender, line)
+        self._judge_itself()
+        return is_kin
+
+    def _judge_itself(self) -> None:
+        if self.is_voter:
+            self.kinship.rumoured_term = 0
+        is_salvaging = self.election and self.election.order.salvage
+        if self.leader == self.me and not (is_salvaging or self.kinship.may_lead(self.kinship.line())):
+            self._stand_anew()
+
+    def _obeys(self, sender: str, term: int, line: Line) -> bool:
+        """A leader that it does not obey is told why."""
+        self._hear(sender, line)
+        if (sender, term) == self._spurned:
+            self.kinship.note_rival(sender)
+        elif self.kinship.may_lead(line):
+            return True
+        self._letters.append((sender, self._report(sender)))
+        return False
 
     # Following
 
     def _on_append(self, sender: str, append: Append) -> None:
+        if not self._obeys(sender, append.term, append.line):
+            return
         if not self._follow(sender, append.term, append.seats, append.is_deaf):
             return
         self.learn_floor(append.committed)
         chain = self.chain
-        if append.after not in chain:
+        if append.after not in chain or any(map(chain.would_undo, append.batches)):
             self._letters.append((sender, Missed(append.term, self._life, chain.tail, chain.committed)))
             return
         for batch in append.batches:
@@ -288,16 +332,27 @@ class Replica:
             self._acknowledge(sender)
 
     def _on_snapshot(self, sender: str, snapshot: Snapshot) -> None:
+        if not self._obeys(sender, snapshot.term, snapshot.line):
+            return
         if not self._follow(sender, snapshot.term, snapshot.seats):
             return
         if snapshot.position in self.chain:
             self.chain.commit(snapshot.position)
         elif (snapshot.life, snapshot.replaces) == (self._life, self.chain.committed):
-            self.chain = Chain(snapshot.position, snapshot.voters)
-            self._snapshot, self._batches, self._matched = snapshot, [], BLANK
+            if not (fate := self.kinship.fate(snapshot, self.standing.is_sound)):
+                self._spurned = sender, snapshot.term
+                return self._stand_anew()
+            self._take(snapshot, fate)
         else:
             return
         self._match(snapshot.position, False)
+
+    def _take(self, snapshot: Snapshot, fate: Fate) -> None:
+        if fate == "stale" or are_foreign(snapshot.line.store, self.standing.store):
+            self.standing = replace(self.standing, is_sound=False)
+            self._seat, self._stored, self._witness, self.floor = None, None, Witness(), BLANK
+        self.chain, self._fate = snapshot.chain(), self._fate if fate == "replaced" else fate
+        self._snapshot, self._batches, self._matched = snapshot, [], BLANK
 
     def _follow(self, sender: str, term: int, seats: Seats, is_deaf: bool = False) -> bool:
         if term < self.standing.promise:
@@ -385,23 +440,28 @@ class Replica:
         promise, is_sound, store, seats = astuple(self.standing)
         handicap = max(self.handicap, self._resigned_ticks, *[UNFIT_TICKS] * self.goal.spurns(self.me))
         tail, committed = self.chain.tail, self.chain.committed
+        descent = committed, self.kinship.line(), self.chain.life_at(committed), self.chain.life_at(tail)
         return Report(
-            self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap, committed
+            self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap, *descent
         )
 
-    def _on_poll(self, sender: str) -> None:
+    def _on_poll(self, sender: str, poll: Poll) -> None:
+        self._hear(sender, poll.line)
         self._letters.append((sender, self._report(sender)))
         if self.election and sender not in self.election.asked and sender not in self._polled_back:
             self._polled_back.add(sender)
-            self._letters.append((sender, Poll()))
+            self._letters.append((sender, Poll(self.kinship.line())))
 
     def _on_report(self, sender: str, report: Report) -> None:
+        if not (self._hear(sender, report.line) or (self.election and self.election.order.salvage)):
+            return
+        standing, report = report.standing, self.kinship.weigh(sender, report)
         if report.store == self.standing.store:
             self.learn_floor(report.committed)
         if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
             self.lose_leader()
         if self.election:
-            self.election.hear(sender, report)
+            self.election.hear(sender, report, standing)
             self._consider(self.election)
 
     def _stand(self, newcomer: str | None = None, step: Voters | None = None) -> None:
@@ -419,7 +479,7 @@ class Replica:
         self._stand()
 
     def _poll(self, election: Election) -> None:
-        self._letters += [(name, Poll()) for name in election.asked]
+        self._letters += [(name, Poll(self.kinship.line())) for name in election.asked]
         self._consider(election)
 
     def _tick_election(self, election: Election) -> None:
@@ -435,7 +495,7 @@ class Replica:
             self._poll(election)
 
     def _consider(self, election: Election) -> None:
-        election.hear(self.me, self._report(self.me))
+        election.hear(self.me, self.kinship.weigh(self.me, self._report(self.me)))
         if self.reign and not election.term and election.is_outdone():
             # A later term has been won. Those who still follow us would keep its members from a quorum.
             return self._stand_down()
@@ -448,8 +508,8 @@ class Replica:
             self._open_voting(election)
 
     def _open_voting(self, election: Election) -> None:
-        leap = _SALVAGE_LEAP if election.order.salvage else 1
-        election.term, election.ticks = max(election.highest_promise(), self.floor.term) + leap, 0
+        last = max(election.highest_promise(), self.floor.term, self.kinship.last_term())
+        election.term, election.ticks = last + (SALVAGE_LEAP if election.order.salvage else 1), 0
         self._send_the_rest()
         self.leadership, self.leader = None, self.me
         self._promise(election.term, election.seats())
@@ -458,22 +518,32 @@ class Replica:
 
     def _request_votes(self, election: Election) -> None:
         tail, store, seats = self.chain.tail, self.standing.store, self.standing.seats
+        descent = self.kinship.line(), election.order.salvage
         for name, report in election.reports.items():
             if name != self.me:
-                reported = Standing(report.promise, report.is_sound, report.store, report.seats)
-                request = VoteRequest(election.term, self._life, tail, store, report.life, reported, seats)
+                reported = report.life, election.standings[name]
+                request = VoteRequest(election.term, self._life, tail, store, *reported, seats, *descent)
                 self._letters.append((name, request))
 
     def _on_vote_request(self, sender: str, request: VoteRequest) -> None:
         is_as_reported = (request.life, request.standing) == (self._life, self.standing)
-        counts_for_nothing = not self.is_voter and are_foreign(request.store, self.standing.store)
-        if is_as_reported and (self.chain.tail <= request.tail or counts_for_nothing):
+        is_foreign = are_foreign(request.store, self.standing.store)
+        self._hear(sender, request.line)
+        if is_as_reported and is_foreign and self.is_voter:  # It holds up no other store's cold start.
+            self._letters.append((sender, Vote(request.term, request.candidate_life)))
+        elif is_as_reported and (is_foreign or self._is_no_better_than(request)):
             self._follow(sender, request.term, request.seats)
             self._once_synced(sender, Vote(request.term, request.candidate_life))
         elif (sender, request.term) == (self.leader, self.standing.promise):
             self._silence = 0
         else:
             self._letters.append((sender, Refusal(request.term, request.candidate_life)))
+
+    def _is_no_better_than(self, request: VoteRequest) -> bool:
+        is_outdated = not self.kinship.may_stand(self.kinship.line())
+        if self.kinship.may_stand(request.line):
+            return self.chain.tail <= request.tail or is_outdated
+        return request.is_salvage and self.chain.tail <= request.tail
 
     def _on_vote(self, sender: str, vote: Vote | Refusal) -> None:
         election = self.election
@@ -484,13 +554,22 @@ class Replica:
             self._stand_anew()
         elif election.has_won():
             voters = election.step or election.order.voters or self.voters
-            self.leadership = Leadership(self.me, voters, election.term, self.standing.seats, self.chain)
+            self.leadership = Leadership(
+                self.me, voters, election.term, self.standing.seats, self.chain, self.kinship.line
+            )
             self.leadership.teach(self.goal.wanted)
             self.reign, self.election = self.reign or election.term, None
             self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
             self._mark_sound()
-            revision = self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage
-            self.propose(revision, b"", voters if voters != self.chain.voters else ())
+            self._open_term(Step(election.term, self._life, election.order.salvage), voters)
+            self.leadership.hurry()
+
+    def _open_term(self, step: Step, voters: Voters) -> None:
+        tail = self.chain.tail
+        lineage = self.kinship.lineage(tail) + (step,) * (step.is_salvage or voters != self.voters)
+        if lineage == self.chain.change_at(tail).lineage:
+            voters, lineage = (), ()
+        self.propose(tail.revision + SALVAGE_LEAP * step.is_salvage, b"", voters, self._life, lineage)
 
     # Writing
 
