@@ -21,7 +21,7 @@ from hedgerow.cluster.journal.consensus.messages import AWAY, VACANT
 RULES = {
     "committed": "a seat is marked away only once its vacancy is committed",
     "away": "a cold start does not skip a seat that is only vacant",
-    "every report": "it skips one only if every sound report of the others says that it is away",
+    "every report": "it skips none for which a sound report of the others has a later seat",
     "one vacant report": "the last two are not both left out, as if the latest seats were enough",
 }
 
@@ -94,13 +94,16 @@ class Model(seat_model.Model):
             return frozenset()
         if is_loose:
             return frozenset(zone for zone in self.zones if max(it.seats[zone] for it in sound)[1] in marks)
-        away = {zone for zone in self.zones if any(it.seats[zone][1] in marks for it in sound)}
+        # Any of them may be the candidate, so the latest mark of each seat is taken for its own.
+        own = {
+            zone: max(seats)
+            for zone in self.zones
+            if (seats := [it.seats[zone] for it in reports if it.seats[zone][1] in marks])
+        }
+        away = set(own)
         while self.keeps["every report"] and (
             doubted := {
-                zone
-                for zone in away
-                for it in sound
-                if it.zone not in away and it.seats[zone][1] not in marks
+                zone for zone in away for it in sound if it.zone not in away and it.seats[zone] > own[zone]
             }
         ):
             away -= doubted

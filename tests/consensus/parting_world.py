@@ -94,6 +94,12 @@ class Parting(World):
         pairs = [(a, b) for a in self.nodes for b in self.nodes if (a in names) != (b in names)]
         self._cut |= dict.fromkeys(pairs, (self.now + length, False))
 
+    def _deliver(self, sender, receiver, message):
+        """A cut also loses what is on its way. Or some late message would nearly always warn the founders."""
+        until, is_kept = self._cut.get((sender, receiver), (0, True))
+        if until <= self.now or is_kept:
+            super()._deliver(sender, receiver, message)
+
     def _is_whole(self, since):
         voters = self.voters()
         return self._have_caught_up(voters, since) and all(self._is_true(self.nodes[it]) for it in voters)

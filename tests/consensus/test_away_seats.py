@@ -154,6 +154,19 @@ def test_a_member_that_has_returned_does_not_hold_up_a_cold_start_with_its_old_s
     assert story.put(b"more") is not FAILED
 
 
+@pytest.mark.parametrize("size", [3, 5, 7])
+@pytest.mark.parametrize("who", ["leader", "follower"])
+def test_a_disk_from_before_a_death_holds_up_no_restart_without_the_dead(size, who):
+    story = Story(size)
+    (leader,), (dead, follower, *_) = story.leaders(), followers(story)
+    behind = {"leader": leader, "follower": follower}[who]
+    old = behind.disk
+    bury(story, dead)
+    assert story.put(b"more") is not FAILED
+    story.restart(**{dead.name: None, behind.name: old})
+    assert story.leaders() and story.values() == {b"more"}
+
+
 def test_with_a_member_away_an_empty_disk_is_one_failure_too_many():
     story = Story()
     bury(story, story.nodes["C"])
@@ -203,8 +216,8 @@ def write_behind_a_vacancy_that_was_never_voted_for(story):
 TRAPS = {
     "one report that a member is away": (
         write_with_the_member_that_was_away,
-        "away = set(said[self._me])",
-        "return set().union(*said.values())",
+        "marks = self.reports[self._me].seats",
+        "return {it for r in self.reports.values() for it, seat in r.seats.items() if seat.life == AWAY}",
     ),
     "one report of a vacant seat": (
         write_behind_a_vacancy_that_was_never_voted_for,

@@ -1,5 +1,7 @@
 """The voters follow a goal, one at a time, through crashes, partitions and old disks."""
 
+import re
+
 import pytest
 from changing_world import Changing, Following
 from failovers import Settled
@@ -47,7 +49,11 @@ def test_the_storms_notice_when(mutation, monkeypatch):
     plant(monkeypatch, *MUTATIONS[mutation])
     with pytest.raises((AssertionError, ValueError), match=r"two histories|forgot|would undo"):
         for seed in range(200):
-            storm(seed)
+            try:
+                storm(seed)
+            except AssertionError as error:
+                if not re.search("did not recover|was stale", str(error)):  # Only a loss counts here.
+                    raise
 
 
 @pytest.mark.parametrize("is_planted", [False, True])
@@ -60,8 +66,8 @@ def test_a_write_is_lost_if_a_new_leader_changes_the_voters_with_its_first_batch
     a.goal, d.goal = Goal(set("ABC")), Goal(set("BCD"))
     assert step.drive("A", "BCD", lambda it: len(it.voters) == 3, votes)
     if is_planted:
-        eager = "election.step or self.goal.step(self.voters, election.voted, self.me) or"
-        plant(monkeypatch, replica, "election.step or", eager)
+        eager = "= election.step or self.goal.step(self.voters, election.voted, self.me) or"
+        plant(monkeypatch, replica, "= election.step or", eager)
 
     step.lose_leader("ABCD")
     assert step.drive("D", "BC", lambda it: it.leadership, votes)
@@ -133,6 +139,53 @@ def test_a_majority_is_never_within_a_minority_of_zones():
     assert len(world.in_force()) == 11
     for voters in world.in_force():
         assert len(voters) <= 6 and {world.zone_of.get(it, it) for it in voters} == set("ABCDE")
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_two_zones_of_three_go_on_though_the_third_fails_with_two_votes(seed, is_cold):
+    world = Growing(seed, 3)
+    world.zone_of = {"D": "A"}
+    world.want("BCD")
+    while len(world.nodes["B"].member.replica.voters) < 4:
+        world.run(1)
+    world.run(seed * 8)
+    for name in "AD":
+        world.crash(world.nodes[name])
+    for name in "BC" * is_cold:
+        world.put_back({name: world.nodes[name].disk})
+        world.nodes[name].member.replica.allow(Order(frozenset("AD")))
+    world.serve(100)
+    assert world.until_a_write() < 3000
+
+
+class Zoned:
+    """Each spare is in a founder's zone, and each goal has one machine of most zones."""
+
+    def want(self, _):
+        teams = [[it for it in self.nodes if self.zone_of.get(it, it) == zone] for zone in self.zones]
+        super().want([self.random.choice(it) for it in teams[self.random.random() < 0.2 :]])
+
+    def storm(self, duration):
+        self.zone_of = {it: self.random.choice(self.zones) for it in self.nodes if it not in self.zones}
+        super().storm(duration)
+        self.seen["twins"] += sum(bool(it.lineage and it.lineage[-1].twins) for it in self._parents.values())
+
+
+def zoned_storm(seed):
+    world = type("World", (Zoned, WORLDS[seed % 4]), {})(seed, (3, 3, 5)[seed % 3])
+    world.storm(STORM_MILLISECONDS)
+    return world
+
+
+def test_members_keep_one_history_while_votes_pass_within_zones():
+    assert sum(zoned_storm(seed).seen["twins"] for seed in range(24)) >= 10
+
+
+def test_no_zone_has_two_votes_while_another_has_none():
+    goal = Goal(set("CDEFG"), {"F": "A", "G": "B"})
+    assert goal.step(tuple("ABCDEF"), set("ACDEFG"), "C") == tuple("BCDEF")
+    assert goal.step(tuple("ACDE"), set("ACDEFG"), "C") == tuple("ACDEG")
 
 
 def test_a_step_waits_if_it_would_lose_the_quorum_or_a_successor_is_not_ready():

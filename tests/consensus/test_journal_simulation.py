@@ -29,7 +29,7 @@ MUTATIONS = {
         "(snapshot.life, snapshot.replaces) == (self._life, self.chain.committed)",
         "True",
     ),
-    "a majority starts cold": (election, "names.issuperset(needed)", "len(names) >= self._majority"),
+    "a majority starts cold": (election, "names.issuperset(needed)", "self._is_enough(names)"),
     "another store's journal counts": (
         election,
         "return bool(store and other and store != other)",

@@ -123,7 +123,12 @@ def check_a_cold_start_with_a_late_report(step, report, old, heard, monkeypatch)
     step.restart_only(B=damaged, C=old["C"])
     # B's damaged journal still knows of D's seat, which is the first guard. A's refusal is the second.
     assert not step.drive("B", heard, asks_after_hearing(A=report), Poll | Report)
-    plant(monkeypatch, election, "away = set(said[self._me])", "away = set().union(*said.values())")
+    plant(
+        monkeypatch,
+        election,
+        "marks = self.reports[self._me].seats",
+        "marks = self.reports[max(sound)].seats",
+    )
     assert step.drive("B", heard, asks_after_hearing(A=report), Poll | Report)
     assert not step.drive("B", "ACE", leads) or write in step.replicas["B"].chain
     step.lose_leader("ABCDE")

@@ -4,6 +4,12 @@ import pytest
 from voter_model import LOST, Model
 
 
+class Losses(Model):
+    """It searches on past a term that is used again."""
+
+    wrongs = (LOST,)
+
+
 @pytest.mark.parametrize(
     "bounds",
     [
@@ -27,7 +33,7 @@ def test_no_state_is_wrong(bounds):
 )
 def test_it_finds_the_losses_that_take_five_members(bounds):
     """Either of the last two rules prevents the second."""
-    _, trace = Model("vvvva", *bounds).search()
+    _, trace = Losses("vvvva", *bounds).search()
     assert trace[-1] == LOST
 
 

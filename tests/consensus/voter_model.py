@@ -74,6 +74,8 @@ class State(NamedTuple):
 
 
 class Model:
+    wrongs = LOST, REUSED
+
     def __init__(self, members, past, terms, moves, *broken):
         self.kinds, self.past, self.moves = sorted(members), past, moves
         self.last_term = 1 + len(past) + terms
@@ -122,7 +124,7 @@ class Model:
                     *[(REUSED, better | knowing)] * (term != last),
                 ]
             for wrong, refusing in cases:
-                if self._could_win(state, term, refusing, latest):
+                if wrong in self.wrongs and self._could_win(state, term, refusing, latest):
                     return wrong
         return None
 
@@ -135,7 +137,7 @@ class Model:
             return True
         bad = {at for at in voters if members[at].is_bad}
         for skipped in self._skippable(state, term, voters):
-            doubters = self._doubters(members, voters, skipped)
+            doubters = self._doubters(state, voters, skipped)
             harmed = bad | doubters | (refusing & voters - skipped)
             if 2 * len(harmed) < len(voters if self.keeps["past minority"] else latest):
                 return True
@@ -163,11 +165,15 @@ class Model:
         away = [at for at, place in places.items() if place >= 0 and may_say(place)]
         return [it for it in _subsets(away) if 2 * len(it) < len(voters)]
 
-    def _doubters(self, members, voters, skipped):
-        """Those whose reports keep a cold start from skipping these."""
+    def _doubters(self, state, voters, skipped):
+        """Those whose reports keep a cold start from skipping these, though the candidate has the latest marks."""
+        members, marks = state.members, {}
+        for place in (members[at].place for at in skipped):
+            seats = (it.seats[place] for it in (*members, *state.won))
+            marks[place] = max((seat for seat in seats if seat[1] == AWAY), default=(-1, 0))
 
         def doubts(is_sound, seats):
-            return is_sound and any(seats[members[at].place][1] != AWAY for at in skipped)
+            return is_sound and any(seats[place] > mark for place, mark in marks.items())
 
         heard = {at: members[at] for at in voters - skipped if skipped}
         if not self.keeps["every report"] and all(
@@ -281,7 +287,7 @@ class Model:
         return (
             is_covered
             and skipped in self._skippable(state, term, voters)
-            and not self._doubters(members, voters, skipped)
+            and not self._doubters(state, voters, skipped)
         )
 
     def _next(self, state, parent):

@@ -29,7 +29,9 @@ def write_cluster(folder: Path) -> None:
         local.down(folder)
         shutil.copytree(folder / "node1", folder / "before")
         connect()
-        subprocess.run([sys.executable, "-m", "hedgerow", "cluster", "add", folder, "--nodes", "2"], check=True)
+        subprocess.run(
+            [sys.executable, "-m", "hedgerow", "cluster", "add", folder, "--nodes", "2"], check=True
+        )
         (store := connect()).branch("main").import_rows({"id": ["later"]}, op_id="later")
         store.pin("main", "training")
         assert local.await_whole(folder) == []

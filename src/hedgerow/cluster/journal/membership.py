@@ -2,17 +2,21 @@
 
 from time import monotonic
 
+from msgspec.structs import replace
+
 from hedgerow.cluster.journal.consensus.key_map import Row
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.journal.protocol import Lead, Voting
-from hedgerow.cluster.map.changes import with_voters
+from hedgerow.cluster.map.changes import renewed, with_voters
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.storage.refs import MAP
 
 _READY_SECONDS = 1.0
 """A leader forgets who is ready at each of its elections. Its callers are spared that."""
+_HEIR_TICKS = 100
+"""A machine that is to take its zone's vote gets this long to start its member."""
 
 
 class Membership:
@@ -39,6 +43,9 @@ class Membership:
             _, voters, lineage = replica.chain.change_at(member.applied)
             if set(voters) != set(self._map.voters):
                 told = with_voters(self._map, voters, lineage[-1].term)
+            else:
+                told = self._with_other_heirs(self._map)
+            if told is not self._map:
                 member.commit({MAP: row[1]}, {MAP: told.encode()}, lambda _: None)
 
     def voting(self) -> Voting:
@@ -59,6 +66,14 @@ class Membership:
             chain.life_at(position),
             has_parted=last is not None and chain.descends_from(last.position, last.life) is False,
         )
+
+    def _with_other_heirs(self, map: Map) -> Map:
+        leadership = self._member.replica.leadership
+        if not (leadership and (silent := leadership.silent_learners(_HEIR_TICKS))):
+            return map
+        passed_over = *(id for id in map.passed_over if id not in silent), *silent
+        new = replace(renewed(map), passed_over=passed_over)
+        return map if set(new.wanted_voters()) == set(map.wanted_voters()) else new
 
     def _note_the_ready(self) -> None:
         if leadership := self._member.replica.leadership:

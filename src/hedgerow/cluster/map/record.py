@@ -129,6 +129,8 @@ class Map(msgspec.Struct, frozen=True):
     """That of the journal's last change of voters. No journal that lacks it may lead."""
     next_index: tuple[Share, ...] = ()
     """The copies that are being made, perhaps for a new division of the slots."""
+    passed_over: tuple[str, ...] = ()
+    """Machines that were silent when their zone's vote was to pass to them, in that order. They are asked last."""
 
     @property
     def age(self) -> tuple[int, int]:
@@ -175,6 +177,7 @@ class Map(msgspec.Struct, frozen=True):
     def wanted_voters(self) -> tuple[str, ...]:
         """One machine of each zone, among those that stay: a living one, one set apart, one that votes already."""
         staying = [it for it in self.machines if it.state in ("active", "dead")]
+        staying.sort(key=lambda it: self.passed_over.index(it.id) if it.id in self.passed_over else -1)
         staying.sort(key=lambda it: (it.state == "dead", not it.is_for_journal, it.id not in self.voters))
         chosen: dict[str, str] = {}
         for it in staying:

@@ -44,7 +44,8 @@ async def recover(cluster: Cluster, without: Collection[str], salvage: bool = Fa
             raise InvalidInput(f"no node is named {min(unknown)!r}")
         waiver = Waiver(frozenset(without), salvage)
         present = [node for node in members if node.name not in without]
-        if len(present) < majority(members):
+        zones = {node.zone for node in members}  # One has two members while its vote passes.
+        if len(present) < majority(members) and len({node.zone for node in present}) < majority(zones):
             raise InvalidInput(
                 f"at least {majority(members)} of the {len(members)} members of the refs must be present"
             )

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Position, Voters
 from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats, Standing
+from hedgerow.cluster.journal.consensus.quorum import Quorum
 
 _REPORT_TICKS = 5
 _TURN_TICKS = 2
@@ -33,7 +34,14 @@ def _rank(report: Report) -> tuple[int, tuple[bool, Position], int]:
 
 
 class Election:
-    def __init__(self, me: str, voters: Sequence[str], order: Order, newcomer: str | None = None) -> None:
+    def __init__(
+        self,
+        me: str,
+        voters: Sequence[str],
+        order: Order,
+        newcomer: str | None = None,
+        twins: Sequence[str] = (),
+    ) -> None:
         """`voters` are the latest in the candidate's own journal."""
         self.order = order
         self.newcomer = newcomer
@@ -55,7 +63,7 @@ class Election:
         self._ready_ticks = 0
         self._me = me
         self._voters = voters
-        self._majority = len(voters) // 2 + 1
+        self._is_enough = Quorum(voters, twins).is_met
         self._outdated_until = -1
         self._heard_at: dict[str, int] = {}
 
@@ -162,7 +170,7 @@ class Election:
         needed, may_start_cold = self._needed(), self._has_sound_majority()
 
         def is_quorum(candidate: str, names: set[str]) -> bool:
-            if candidate in seated and len(seated & names) >= self._majority:
+            if candidate in seated and self._is_enough(seated & names):
                 return True
             return candidate in self._voters and names.issuperset(needed) and may_start_cold
 
@@ -180,28 +188,29 @@ class Election:
 
     def _needed(self) -> list[str]:
         skipped = self.order.absent | self._away()
-        if len(set(self._voters) - skipped) < self._majority:
+        if not self._is_enough(set(self._voters) - skipped):
             skipped = self.order.absent
         return [name for name in self._voters if name not in skipped]
 
     def _away(self) -> set[str]:
-        """Those that are away by the word of the candidate, and of every sound voter but themselves."""
+        """Those that are away by the candidate's word, unless a sound voter that is not knows of a later seat."""
         sound = self._sound() if self._me in self.reports else set()
-        if len(sound) < self._majority:
+        if not self._is_enough(sound):
             return set()
-        said = {
-            name: {it for it in self._voters if self.reports[name].seats.get(it, NO_SEAT).life == AWAY}
-            for name in {*sound, self._me}
+        marks = self.reports[self._me].seats
+        away = {it for it in self._voters if marks.get(it, NO_SEAT).life == AWAY}
+        doubts = {
+            name: {it for it in away if self.reports[name].seats.get(it, NO_SEAT) > marks[it]}
+            for name in sound
         }
-        away = set(said[self._me])
-        while doubted := {it for name in sound - away for it in away - said[name]}:
+        while doubted := {it for name in sound - away for it in away & doubts[name]}:
             away -= doubted
         return away
 
     def _has_sound_majority(self) -> bool:
         if self.order.salvage:
             return self.reports[self._me].tail != BLANK
-        return len(self._sound()) >= self._majority
+        return self._is_enough(self._sound())
 
     def _sound(self) -> set[str]:
         store = self.reports[self._me].store

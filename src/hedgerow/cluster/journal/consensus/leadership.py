@@ -16,6 +16,7 @@ from hedgerow.cluster.journal.consensus.messages import (
     Seats,
     Snapshot,
 )
+from hedgerow.cluster.journal.consensus.quorum import Quorum
 
 _APPEND_BYTES = 512 << 10
 _WINDOW_BYTES = 3 << 20
@@ -52,13 +53,14 @@ class Leadership:
         seats: Seats,
         chain: Chain,
         line: Callable[[], Line] = Line,
+        twins: Sequence[str] = (),
     ) -> None:
         self.term = term
         self._me = me
         self._seats = seats
         self._chain = chain
         self._ask_line, self._line = line, line()
-        self._majority = len(voters) // 2 + 1
+        self._quorum = Quorum(voters, twins)
         self._voters = {name: _Progress(chain.tail, chain.tail) for name in voters}
         self._others = {name: progress for name, progress in self._voters.items() if name != me}
         self._learners: dict[str, _Progress] = {}
@@ -90,17 +92,19 @@ class Leadership:
 
     def confirmed(self, own_round: int) -> int:
         """The last round in which a majority of voters had promised no later term."""
-        return sorted([own_round, *(progress.round for progress in self._others.values())])[-self._majority]
+        return self._quorum.reached(
+            {name: it.round for name, it in self._others.items()} | {self._me: own_round}
+        )
 
     def silence(self) -> int:
         """The ticks since a majority was heard from."""
-        return sorted([0, *(progress.silence for progress in self._others.values())])[self._majority - 1]
+        return -self._quorum.reached({name: -it.silence for name, it in self._others.items()} | {self._me: 0})
 
     def tick(self) -> None:
         for progress in (self._others | self._learners).values():
             progress.silence += 1
         self.hurry()
-        count = self._majority - 1 + SPARE_PROMPT
+        count = len(self._voters) // 2 + SPARE_PROMPT
         self._prompt = set(self._quickest[:count] if len(self._quickest) >= count else self._others)
         self._mark, self._quickest = self._chain.tail, []
 
@@ -112,7 +116,12 @@ class Leadership:
 
     def silences(self) -> dict[str, int]:
         """In ticks, of the other voters that have a seat."""
-        return {name: it.silence for name, it in self._others.items() if self._seats.get(name, NO_SEAT).life > 0}
+        return {
+            name: it.silence for name, it in self._others.items() if self._seats.get(name, NO_SEAT).life > 0
+        }
+
+    def silent_learners(self, ticks: int) -> list[str]:
+        return [name for name, it in self._learners.items() if it.silence >= ticks]
 
     def give_up(self, name: str) -> None:
         """Do not wait out the silence of a member that is known to have ended."""
@@ -145,7 +154,7 @@ class Leadership:
             self._quickest.append(sender)
         if ack.stored and ack.stored > progress.stored:
             progress.stored = ack.stored
-            held = sorted([each.stored for each in self._voters.values()])[-self._majority]
+            held = self._quorum.reached({name: it.stored for name, it in self._voters.items()})
             if held.term == self.term:
                 self._chain.commit(held)
 

@@ -17,6 +17,8 @@ class Step(NamedTuple):
     term: int
     life: int = 0
     is_salvage: bool = False
+    twins: tuple[str, ...] = ()
+    """See `Quorum`."""
 
 
 Lineage: TypeAlias = tuple[Step, ...]

@@ -22,11 +22,13 @@ emptied, damaged, or put back to last week while its process was not running.
 7. A member keeps its seat across a restart if a *witness*, outside its disk, holds every promise and acknowledgement
    that it has sent, and its files have them all. It is then as a member of Raft that has restarted.
 8. A leader makes the seat of a member that has gone *vacant*, by an election. Once that term's opening batch is
-   committed, another marks the seat as away. A cold start skips a minority of members only if every intact report of
-   the others, and the candidate's own, says that all of those are away.
+   committed, another marks the seat as away. A cold start skips a minority of members only if the candidate has
+   marks for them all, and no intact report of the others has a later seat for any.
 9. Majorities and "all" are of the *voters* that a journal last recorded, committed or not. A leader whose opening batch
    is committed may win one more term, whose opening batch adds or removes one. A majority of the new voters, and any
    that is added, have synced its last opening batch from their seats. Others, the *learners*, count for nothing.
+   A step that gives a zone a second vote makes the two *twins*: see `Quorum`. The next step removes one, or only ends
+   that. So the quorums of two neighbouring steps still meet.
 10. A journal that lacks a committed change of voters is *outdated*, whatever its term. A member that knows so of a
    journal, be it its own, does not let it lead, and votes for any that has the change. Every message passes that on.
 11. A snapshot takes the place of a journal only if it descends from all that this has committed. If not, the two have
@@ -48,8 +50,8 @@ the other members, and every later quorum has the report of one of them. So no l
 follows a later leader only with seats that say it is no voter. It can return only as a newcomer, which unseats the
 successor in the same way. If it stands for its member in a cold start, its disk is an old one, and counts as bad.
 
-A cold start that skips members still hears a majority, of which some are not bad, and each of those says that the
-skipped are away. So their vacancies were committed. The last of them was committed by the others alone, as was all
+A cold start that skips members still hears a majority, of which some are not bad. The candidate's marks show that
+the vacancies of the skipped were committed. The last of them was committed by the others alone, as was all
 since, unless one was seated again. But the first such term was voted for by a majority of the others too, and one of
 them that is not bad would know of it: only a later vacancy can take the place of that seat, and no mark of an earlier
 one. So every committed batch and won term is known to a majority that is all heard.
@@ -98,6 +100,7 @@ from hedgerow.cluster.journal.consensus.messages import (
     VoteRequest,
     Write,
 )
+from hedgerow.cluster.journal.consensus.quorum import Quorum
 from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.journal.consensus.witness import Witness
 
@@ -174,6 +177,10 @@ class Replica:
     @property
     def voters(self) -> Voters:
         return self.chain.voters or self._founders
+
+    @property
+    def twins(self) -> Voters:
+        return self.kinship.lineage(self.chain.tail)[-1].twins
 
     @property
     def is_voter(self) -> bool:
@@ -418,10 +425,16 @@ class Replica:
         has_heir = not ready.isdisjoint(goal.wanted & set(self.voters))
         if goal.spurns(self.me) and has_heir and self._resigned_ticks <= -_HAND_OVER_TICKS:
             self.resign()
-        elif step := goal.step(self.voters, ready, self.me):
+        elif step := self._next_voters(ready):
             self._stand(min(set(step) - set(self.voters), default=None), step)
         elif leadership.leaving():
             self._stand()
+
+    def _next_voters(self, ready: set[str]) -> Voters | None:
+        step = self.goal.step(self.voters, ready, self.me)
+        if step and self.twins and set(step).issuperset(self.twins):
+            return self.voters if Quorum(self.voters).is_met(ready) else None
+        return step
 
     def _send_the_rest(self) -> None:
         """Before a term ends, so that any member can lead or follow the next."""
@@ -466,7 +479,9 @@ class Replica:
 
     def _stand(self, newcomer: str | None = None, step: Voters | None = None) -> None:
         order = self._order if self._order_ticks > 0 else Order()
-        self.election = Election(self.me, order.voters or self.voters, order, newcomer)
+        self.election = Election(
+            self.me, order.voters or self.voters, order, newcomer, () if order.voters else self.twins
+        )
         self.election.step = step
         self.election.leaving = self.leadership.leaving() if self.leadership else {}
         # Those who stood a moment earlier were told that this member still heard its leader.
@@ -553,23 +568,25 @@ class Replica:
         if election.has_lost():
             self._stand_anew()
         elif election.has_won():
-            voters = election.step or election.order.voters or self.voters
-            self.leadership = Leadership(
-                self.me, voters, election.term, self.standing.seats, self.chain, self.kinship.line
-            )
-            self.leadership.teach(self.goal.wanted)
-            self.reign, self.election = self.reign or election.term, None
-            self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
-            self._mark_sound()
-            self._open_term(Step(election.term, self._life, election.order.salvage), voters)
-            self.leadership.hurry()
+            self._lead(election)
 
-    def _open_term(self, step: Step, voters: Voters) -> None:
-        tail = self.chain.tail
-        lineage = self.kinship.lineage(tail) + (step,) * (step.is_salvage or voters != self.voters)
+    def _lead(self, election: Election) -> None:
+        term, tail, is_salvage = election.term, self.chain.tail, election.order.salvage
+        voters = election.step or election.order.voters or self.voters
+        lineage = self.kinship.lineage(tail)
+        if election.step or is_salvage or voters != self.voters:
+            twins = self.goal.twins(self.voters, voters) if election.step else ()
+            lineage += (Step(term, self._life, is_salvage, twins),)
+        descent = self.kinship.line, lineage[-1].twins
+        self.leadership = Leadership(self.me, voters, term, self.standing.seats, self.chain, *descent)
+        self.leadership.teach(self.goal.wanted)
+        self.reign, self.election = self.reign or term, None
+        self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
+        self._mark_sound()
         if lineage == self.chain.change_at(tail).lineage:
             voters, lineage = (), ()
-        self.propose(tail.revision + SALVAGE_LEAP * step.is_salvage, b"", voters, self._life, lineage)
+        self.propose(tail.revision + SALVAGE_LEAP * is_salvage, b"", voters, self._life, lineage)
+        self.leadership.hurry()
 
     # Writing
 

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from hedgerow.cluster.journal.consensus.chain import Voters
 
+_TWO = 2
+
 
 class Goal(NamedTuple):
     wanted: Set[str] = frozenset()
@@ -18,8 +20,8 @@ class Goal(NamedTuple):
     def step(self, voters: Voters, ready: Set[str], leader: str | None = None) -> Voters | None:
         """The next voters, of whom a majority are `ready`. The leader stays.
 
-        One that is not ready goes before its successor comes, and one that is goes after. No second zone gets two
-        voters, so a majority is never within a minority of the zones.
+        One that is not ready goes before its successor comes, and one that is goes after. One zone at most has two
+        voters, and only while every other has one. So a majority is never within a minority of the zones.
         """
         now = set(voters)
         coming = sorted((self.wanted - now) & ready)
@@ -31,7 +33,17 @@ class Goal(NamedTuple):
             *(now | {name} for name in coming if self._doubled(now | {name}) <= max(doubled, 1)),
             *(now - {name} for name in going if surplus > 0),
         ]
-        return next((tuple(sorted(it)) for it in choices if 2 * len(it & ready) > len(it)), None)
+        fair = (it for it in choices if self._doubled(it) < max(doubled, 1) or self._spans_the_zones(it))
+        return next((tuple(sorted(it)) for it in fair if 2 * len(it & ready) > len(it)), None)
+
+    def _spans_the_zones(self, names: Collection[str]) -> bool:
+        return len(names) - self._doubled(names) >= len(self.wanted) - self._doubled(self.wanted)
+
+    def twins(self, before: Voters, after: Voters) -> Voters:
+        """The voter that a step adds, and the other of its zone, if that zone would be half a vote too many."""
+        zones = {self.zones.get(name, name) for name in set(after) - set(before)}
+        pair = tuple(name for name in after if self.zones.get(name, name) in zones)
+        return pair if len(pair) == _TWO < len(after) and not len(after) % _TWO else ()
 
     def _doubled(self, names: Collection[str]) -> int:
         return len(names) - len({self.zones.get(name, name) for name in names})
