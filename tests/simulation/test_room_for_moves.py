@@ -5,7 +5,7 @@ import errno
 
 import numpy as np
 from replica_world import SMALL_PIECES, simulate
-from test_restarts import NO_SCRUB, put
+from test_restarts import NO_SCRUB, put, restart
 from test_traps_of_moves import FIVE, filled
 
 from hedgerow.cluster.map.record import SLOTS
@@ -140,3 +140,24 @@ def test_a_node_that_lost_objects_says_so_until_it_is_whole_however_often_it_sta
         await world.until(lambda: b.disk.progress().has_kept_its_disk)
 
     simulate(0, "a b c", story)
+
+
+def test_a_large_epoch_is_not_listed_for_every_batch_that_is_fetched():
+    listings = []
+
+    def listed(self, epoch, real=catalog.Catalog._list):
+        listings.append(self._id)
+        real(self, epoch)
+
+    async def story(world):
+        await world.start()
+        stored, c = {await put(world.machines["a"], 1) for _ in range(100)}, world.machines["c"]
+        await restart(c, lambda: (c.lose_disk(to_old=False), listings.clear()))
+        assert c.held() == stored and listings.count("c") < 25
+
+    settings = [
+        (names, "BATCH_BYTES", 1),
+        (catalog, "RELISTED_ENTRIES", 3),
+        (catalog.Catalog, "_list", listed),
+    ]
+    simulate(0, "a b c", story, settings)

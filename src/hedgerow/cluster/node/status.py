@@ -171,10 +171,12 @@ class Survey:
             return ", ".join(sorted(self._peers.live.node(id).name for id in ids))
 
         answers = await self._all_copies(current)
-        if not (heard := [it for it in answers.values() if it]):
-            return "no node says how far it is"
+        heard = [it for it in answers.values() if it]
+        if not any(it.whole for it in heard):
+            return "waiting for the nodes to catch up"
+        total = sum(it.objects for it in heard)
         left = sum(it.to_move if it.version >= current.layout.since else it.objects for it in heard)
-        said = f"{max(1 - left / max(sum(it.objects for it in heard), 1), 0):.0%} done"
+        said = f"{max((total - left) / max(total, 1), 0):.0%} done"
         if crowded := answers.keys() & set[str]().union(*(it.crowded for it in heard)):
             said += f", but the disks of {names(crowded)} take no more"
         if stuck := sum(it.stuck for it in heard):

@@ -44,6 +44,8 @@ from hedgerow.util.tasks import Cache
 
 CACHED_BYTES = 64 << 20
 _ARRAY_BYTES = 300
+RELISTED_ENTRIES = 10_000
+"""To list a larger epoch for each batch that is fetched would take longer than to fetch them."""
 WEIGHED_AT_ONCE = 5_000
 PATROLLED_AT_ONCE = 1024
 RECOUNTED_AT_ONCE = 256
@@ -154,8 +156,14 @@ class Catalog:
         lacking = []
         for epoch, group in by_epoch(offered):
             if len(unknown := without(group, self.entries(epoch))):
-                self._list(epoch)
-                unknown = without(unknown, self.entries(epoch))
+                if len(self.entries(epoch)) < RELISTED_ENTRIES:
+                    self._list(epoch)
+                    unknown = without(unknown, self.entries(epoch))
+                elif held := self._disk.objects.holding(unpack(unknown)):
+                    self._file.watch(
+                        [epoch]
+                    )  # The next scan lists them, before it saves a place beyond them.
+                    unknown = without(unknown, np.sort(pack(held)))
                 if len(unknown) and (deleted := self._disk.deleted(epoch)):
                     is_deleted = np.array([name_of(key) in deleted for key in unpack(unknown)])
                     self._has_seen_deletions |= bool(is_deleted.any())
