@@ -56,6 +56,7 @@ def up(
         if not (folder / setup.CLUSTER_FILE).exists():
             _create(folder, 3 if nodes is None else nodes, cores, zones, host)
     local = Local(folder)
+    local.stop_if_moved()
     if map := local.newest_map():
         local.follow(map)
     members = local.own_nodes()
@@ -141,6 +142,15 @@ async def _await_whole(cluster: Cluster) -> list[str]:
             if not late or time.monotonic() > deadline:
                 return late
             await asyncio.sleep(_POLL_S)
+
+
+def _cluster_file(name: str, pid: int | None) -> str | None:
+    """With which this process was started, if it is a node of that name."""
+    with contextlib.suppress(OSError):
+        match os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes()).split("\0"):
+            case [*_, "node", file, own, ""] if own == name:
+                return file
+    return None
 
 
 class Local:
@@ -286,11 +296,23 @@ class Local:
 
     def is_running(self, name: str, pid: int | None) -> bool:
         """Whether `pid` is still this node's supervisor, and not a later process with the same number."""
-        try:
-            command = Path(f"/proc/{pid}/cmdline").read_bytes()
-        except OSError:
-            return False
-        return command.endswith(os.fsencode(f"\0node\0{self.file}\0{name}\0"))
+        with contextlib.suppress(OSError):
+            if (file := _cluster_file(name, pid)) is not None:
+                return file == str(self.file) or os.path.samefile(
+                    f"/proc/{pid}/fd/1", self.folder / f"{name}.log"
+                )
+        return False
+
+    def stop_if_moved(self) -> None:
+        """Nodes that were started before the folder was renamed can store nothing."""
+        with ports.locked(self.folder):
+            self.stop(
+                {
+                    name: pid
+                    for name, pid in self.pids().items()
+                    if _cluster_file(name, pid) not in (None, str(self.file))
+                }
+            )
 
     def _write_description(self, pids: dict[str, int]) -> None:
         self.cluster = config.load(self.file)  # Another command may have changed the machines.

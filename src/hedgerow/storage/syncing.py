@@ -1,6 +1,7 @@
 """Making a folder's list of files durable, or a whole file system."""
 
 import ctypes
+import errno
 import os
 import sys
 from collections.abc import Iterator
@@ -14,7 +15,19 @@ _SYNCED_WHOLE = {"ext4", "xfs", "btrfs", "tmpfs", "nfs", "nfs4"}
 """Others, such as those of FUSE, may ignore the call."""
 
 
+_anchors: dict[str, str] = {}
+"""For each link in `/proc` to an open folder, where that folder must stay."""
+
+
+def anchor(link: str, place: str) -> None:
+    """Once the folder is moved, this process makes no new file durable. It would be lost under the old name."""
+    _anchors[link] = place
+
+
 def sync_folder(path: str | Path) -> None:
+    for link, place in _anchors.items():
+        if (now := os.readlink(link)) != place and not now.endswith(" (deleted)"):
+            raise OSError(errno.ESTALE, f"{place} was moved to {now} while in use. Restart the node")
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from click.testing import CliRunner
 
+import hedgerow
 from hedgerow.cli.cluster import cluster
 from hedgerow.cluster import local
 from hedgerow.cluster.settings import config
@@ -25,6 +26,23 @@ def test_no_command_on_a_copy_reaches_the_running_original(tmp_path):
     finally:
         for folder in tmp_path.iterdir():
             local.down(folder)
+
+
+def test_a_cluster_that_is_renamed_while_it_runs_confirms_nothing_under_its_old_name(tmp_path):
+    described, new = local.up(tmp_path / "old", 1, 1), tmp_path / "new"
+    rows = {"id": ["clip"], "payload": [os.urandom(100_000)]}
+    try:
+        main = hedgerow.connect(described["url"], token=described["token"], timeout=120).create_branch("main")
+    finally:
+        (tmp_path / "old").rename(new)
+    try:
+        hasty = hedgerow.connect(described["url"], token=described["token"], timeout=3)
+        with pytest.raises(Unavailable):
+            hedgerow.Branch(hasty, "main").import_rows(rows)
+        assert local.up(new)["nodes"][0]["pid"] != described["nodes"][0]["pid"]
+        main.import_rows(rows)
+    finally:
+        local.down(new)
 
 
 @pytest.mark.skipif(os.geteuid(), reason="only root can give a file away")

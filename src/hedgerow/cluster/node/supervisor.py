@@ -34,7 +34,7 @@ from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
-from hedgerow.cluster.settings.passing import cluster_environment
+from hedgerow.cluster.settings.passing import anchor_environment, cluster_environment
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.util.tasks import abandon, retry
@@ -122,6 +122,7 @@ class _Supervisor:
                 return found
             others = [node for node in self._live.nodes.values() if node != me]
             await admission.compare_buckets(cluster, others, self._supervisors)
+            self._shared |= anchor_environment(me)
             stack.enter_context(self._disk)
             logger.info("started")
             unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))

@@ -6,9 +6,11 @@ from pathlib import Path
 import msgspec
 
 from hedgerow.cluster.settings.config import Cluster, Node, load
+from hedgerow.storage.syncing import anchor
 from hedgerow.util.memory_files import memory_file
 
 _VARIABLE = "HEDGEROW_CLUSTER"
+_ANCHOR = "HEDGEROW_DATA_FOLDER"
 
 
 def cluster_environment(cluster: Cluster, me: Node) -> dict[str, str]:
@@ -17,8 +19,16 @@ def cluster_environment(cluster: Cluster, me: Node) -> dict[str, str]:
     return {_VARIABLE: str(path)}
 
 
+def anchor_environment(me: Node) -> dict[str, str]:
+    """So that a process can tell if the data folder has been moved, even before its own start."""
+    link = f"/proc/{os.getpid()}/fd/{os.open(me.data, os.O_PATH)}"
+    return {_ANCHOR: f"{link} {os.readlink(link)}"}
+
+
 def passed_cluster(cluster_file: str, name: str) -> tuple[Cluster, Node]:
     """And the node itself. A process with no supervisor reads the file."""
+    if passed := os.environ.get(_ANCHOR):
+        anchor(*passed.split(" ", 1))
     if path := os.environ.get(_VARIABLE):
         return msgspec.json.decode(Path(path).read_bytes(), type=tuple[Cluster, Node])
     return (cluster := load(cluster_file)), cluster.node(name)
