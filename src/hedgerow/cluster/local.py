@@ -194,7 +194,7 @@ class Local:
 
     def newest_map(self) -> Map | None:
         maps = filter(None, map(saved_map, self.own_nodes()))
-        return max(maps, key=lambda it: it.version, default=None)
+        return max(maps, key=lambda it: it.age, default=None)
 
     def follow(self, map: Map) -> None:
         """List the map's machines in the cluster file and in `cluster.json`, and stop those that have left."""

@@ -68,7 +68,11 @@ class Machines:
     async def add(self, hosts: Sequence[str], count: int = 0, zone: str | None = None) -> None:
         """The `hosts`, or else `count` nodes on this machine."""
         draw = partial(self._draw_local, count, zone) if count else partial(self._draw, hosts, zone)
-        with self._unfinished(f"add {count} {zone} {sorted(hosts)}", draw) as new:
+        with self._unfinished(f"add {count} {zone} {sorted(hosts)}", draw) as noted:
+            # One of an interrupted run's hosts may have been retired since.
+            new = noted + (
+                self._draw(rest, zone) if (rest := sorted({*hosts} - {it.host for it in noted})) else []
+            )
 
             def invite(map: Map) -> Map:
                 lacking = [it for it in new if not map.machine(it.id)]
@@ -93,6 +97,11 @@ class Machines:
         if (after := retire(map, may_lower_f=True)).layout.since != map.layout.since:
             await self._require_safe(map, after)
         await self._record(retire)
+        for it in map.machines:
+            if it.id in ids and it.state == "joining" and it.succeeds:
+                self._say(
+                    f"The replacement of {it.name} is cancelled. To retire {it.name} itself, run this again."
+                )
         map = self._live.map
         leaving = [
             self._live.node(it.id) for it in map.machines if it.name in names and it.state == "retiring"
@@ -107,7 +116,7 @@ class Machines:
         """End a move that holds on to objects which only its leavers could complete. `confirm` may raise."""
         if not (count := await self._survey.stranded(map := self._live.map)):
             raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
-        names = ", ".join(it.name for it in map.witnesses() if not it.stays)
+        names = ", ".join(it.name for it in map.machines if it.state == "retiring")
         await asyncio.to_thread(confirm, f"{count:,} or more objects will be lost for good with {names}.")
         if not await self._live.commit(changes.finished(map)):
             raise Unavailable("the cluster has changed meanwhile, so nothing was given up")

@@ -183,7 +183,7 @@ class Survey:
             silent = names(id for id, it in answers.items() if not it)
             said += f", but {stuck:,} objects cannot be read" + f" without {silent}" * bool(silent)
         elif stranded := max(it.stranded for it in heard):
-            leaving = names(it.id for it in current.witnesses() if not it.stays)
+            leaving = names(it.id for it in current.machines if it.state == "retiring")
             said += (
                 f", but {stranded:,} or more objects would be lost with {leaving}. "
                 "Bring back what they held, or run `hedgerow cluster accept-loss`"
