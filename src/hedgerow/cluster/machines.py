@@ -118,7 +118,7 @@ class Machines:
             raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
         names = ", ".join(it.name for it in map.machines if it.state == "retiring")
         await asyncio.to_thread(confirm, f"{count:,} or more objects will be lost for good with {names}.")
-        if not await self._live.commit(changes.finished(map)):
+        if not await self._live.commit(changes.forfeited(map)):
             raise Unavailable("the cluster has changed meanwhile, so nothing was given up")
         await self._finish()
         self._say("Run `hedgerow check` to see what is missing.")

@@ -204,6 +204,19 @@ def finished(map: Map) -> Map:
     return _next(map, machines=machines, layouts=(map.layout,), watermark=0)
 
 
+def forfeited(map: Map) -> Map:
+    """`finished`, for an operator who accepts a loss. A new copy of the index may be waiting for what is lost."""
+    staying = [it.id for it in map.machines if it.stays]
+
+    def without_leavers(share: Share) -> Share:
+        choices = share.holders, map.index_holders(share.slots), map.layout.machines[:1]
+        return Share(
+            share.slots, next(filter(None, (tuple(id for id in ids if id in staying) for ids in choices)))
+        )
+
+    return finished(replace(map, index=tuple(without_leavers(it) for it in map.index), next_index=()))
+
+
 def _machine(map: Map, id: str) -> Machine:
     for machine in map.machines:
         if machine.id == id and machine.state != "retired":

@@ -204,11 +204,12 @@ class Mover:
         end = walked_by_all(map, statuses := await self._statuses(map))
         self.passed = max(self.passed, end)
         if end == END:
+            if not await self._leaves_nothing(map, statuses):
+                return
             with suppress(InvalidInput):  # The voters or the index have yet to move.
                 finished = changes.finished(map)
-                if await self._leaves_nothing(map, statuses):
-                    await self._pass_on_marks(map)
-                    await self._live.commit(finished)
+                await self._pass_on_marks(map)
+                await self._live.commit(finished)
                 return
         is_due = end == END or time.monotonic() - self._watermark_seen_at > WATERMARK_SECONDS
         if is_due and epoch_at(end) > max(map.watermark, 1):
