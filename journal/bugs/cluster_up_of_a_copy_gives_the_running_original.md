@@ -10,4 +10,6 @@
 
 **Script.** `scripts/cluster_up_of_a_copy_gives_the_running_original.py`.
 
-**Open.**
+**Fix.** `up` counts only an answer from a process of its own folder. `add`, `retire` and `replace` refuse a folder whose ports only others answer.
+
+**Test.** `tests/cluster/node/test_folders_of_operators.py`.

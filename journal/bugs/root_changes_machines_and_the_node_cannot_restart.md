@@ -10,4 +10,6 @@
 
 **Script.** `scripts/root_changes_machines_and_the_node_cannot_restart.py`.
 
-**Open.**
+**Fix.** Root gives such a file to the owner of the old one, or else of its folder.
+
+**Test.** `tests/cluster/node/test_folders_of_operators.py`.

@@ -14,4 +14,6 @@
 
 **Script.** `scripts/writes_are_lost_after_a_running_cluster_is_renamed.py`.
 
-**Open.**
+**Fix.** The supervisor keeps the data folder open. Once that has moved, `sync_folder` fails in all the node's processes, so no new file is confirmed. `down` knows a node by its log too, and `up` restarts one that was started under the old name.
+
+**Test.** `tests/cluster/node/test_folders_of_operators.py`.

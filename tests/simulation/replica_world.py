@@ -292,6 +292,13 @@ class World:
         self.change(changes.replaced, old, machine_of(self.make_machine(new).node))
         self.machines[new].start()
 
+    async def succeed(self, old, new):
+        """`replace` in the steps that the command and the steward take."""
+        self.change(changes.succeeded, old, machine_of((machine := self.make_machine(new)).node))
+        machine.start()
+        await self.until(machine.is_whole)
+        self.change(changes.admitted, [new])
+
     @contextmanager
     def watching(self, context):
         with context:

@@ -91,6 +91,15 @@ async def replace_in_turn(storm, world):
         await storm.until(world.has_moved)
 
 
+async def replace_beside_the_dead(storm, world):
+    """Each move must end, the first with the other machine still dead."""
+    await storm.destroy("a b")
+    for old in "ab":
+        await world.succeed(old, old + "2")
+        world.change(changes.excused, ["b"])
+        await storm.until(world.has_moved)
+
+
 async def turn_back(storm, world):
     for is_dead in True, False, True, False:
         world.change(changes.marked, "a", is_dead=is_dead)
@@ -122,6 +131,7 @@ STORIES = {
     "renew": ("a b c", True, renew),
     "replace": (FIVE, True, replace_a_minority),
     "replace in turn": (FIVE, True, replace_in_turn),
+    "replace beside the dead": (FIVE, True, replace_beside_the_dead),
     "turn back": (FIVE, True, turn_back),
     "dead": (FIVE, True, do_without),
     "zones": ("a1 a2 b c d1 d2 e", True, change_zones),
