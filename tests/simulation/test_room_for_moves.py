@@ -5,7 +5,7 @@ import errno
 
 import numpy as np
 from replica_world import SMALL_PIECES, simulate
-from test_restarts import NO_SCRUB, put, restart
+from test_restarts import NO_SCRUB, put, restart, with_and_without
 from test_traps_of_moves import FIVE, filled
 
 from hedgerow.cluster.map.record import SLOTS
@@ -142,7 +142,8 @@ def test_a_node_that_lost_objects_says_so_until_it_is_whole_however_often_it_sta
     simulate(0, "a b c", story)
 
 
-def test_a_large_epoch_is_not_listed_for_every_batch_that_is_fetched():
+@with_and_without(catalog, "RELISTED_ENTRIES", 1000)
+def test_a_large_epoch_is_not_listed_for_every_batch_that_is_fetched(faults, outcome):
     listings = []
 
     def listed(self, epoch, real=catalog.Catalog._list):
@@ -160,4 +161,5 @@ def test_a_large_epoch_is_not_listed_for_every_batch_that_is_fetched():
         (catalog, "RELISTED_ENTRIES", 3),
         (catalog.Catalog, "_list", listed),
     ]
-    simulate(0, "a b c", story, settings)
+    with outcome:
+        simulate(0, "a b c", story, settings + faults)

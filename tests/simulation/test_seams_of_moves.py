@@ -293,7 +293,7 @@ def test_a_move_does_not_count_on_a_number_that_its_holder_would_not_make_again(
 def test_a_move_saves_its_progress_though_a_keeper_keeps_starting_again():
     async def story(world):
         await world.start()
-        for epoch in range(1, 13):
+        for epoch in range(1, 31):
             await put(world.machines["a"], epoch)
         await world.add("a2")
         for _ in range(8):
