@@ -64,6 +64,8 @@ LAGGARD_SECONDS = 5
 STOPPED_SECONDS = 20
 WATERMARK_SECONDS = 30
 """A step of the watermark is a new version, which costs each mover about a second."""
+TIMES_SOONER = 6
+"""It steps so much sooner for a while after the walks were set back, as by a node that keeps restarting."""
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +99,7 @@ class Mover:
         """The machines that get nothing more in this pass."""
         self._has_placed = False
         self._watermark, self._watermark_seen_at = (0, 0), 0.0
+        self._set_back_at = -math.inf
         self._placer = Placer(peers, maker)
         self._scans: dict[str, tuple[int, float]] = {}
         """Each keeper's count, and since when it has had that."""
@@ -202,6 +205,8 @@ class Mover:
         if (watermark := (map.layout.since, map.watermark)) != self._watermark:
             self._watermark, self._watermark_seen_at = watermark, time.monotonic()
         end = walked_by_all(map, statuses := await self._statuses(map))
+        if epoch_at(end) < epoch_at(self.passed):
+            self._set_back_at = time.monotonic()
         self.passed = max(self.passed, end)
         if end == END:
             if not await self._leaves_nothing(map, statuses):
@@ -211,7 +216,9 @@ class Mover:
                 await self._pass_on_marks(map)
                 await self._live.commit(finished)
                 return
-        is_due = end == END or time.monotonic() - self._watermark_seen_at > WATERMARK_SECONDS
+        is_calm = time.monotonic() - self._set_back_at > WATERMARK_SECONDS
+        seconds = WATERMARK_SECONDS / (1 if is_calm else TIMES_SOONER)
+        is_due = end == END or time.monotonic() - self._watermark_seen_at > seconds
         if is_due and epoch_at(end) > max(map.watermark, 1):
             await self._live.commit(changes.advanced(map, epoch_at(end)))
 
