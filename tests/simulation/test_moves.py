@@ -136,7 +136,7 @@ STORIES = {
     "dead": (FIVE, True, do_without),
     "zones": ("a1 a2 b c d1 d2 e", True, change_zones),
 }
-ONCE_FAILED = [("replace", 18), ("dead", 3)]
+ONCE_FAILED = [("replace", 18), ("dead", 2), ("dead", 3)]
 
 
 def run(story, seed, planted=(), faults=ALL_FAULTS):

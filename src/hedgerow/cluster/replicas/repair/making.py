@@ -5,7 +5,7 @@ import random
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
@@ -66,6 +66,12 @@ class Sighting:
         """Whether only a dead machine could complete it, and the move's end takes none of it away."""
         living = {it.id for it in map.machines if it.storage and it.state == "active" and not it.is_away}
         return living <= self.whole and not (self._may_leave(map) or decoding(self.holdings))
+
+    def is_too_damaged_without_the_dead(self, map: Map) -> bool:
+        """`can_await_the_dead`, for one that could not be read though enough fragments are listed."""
+        sound = replace(self, holdings=self.holdings | {id: [] for id in self.traces})
+        is_any_away = any(it.is_away and it.id not in self.holdings for it in map.machines if it.storage)
+        return is_any_away and not self._may_leave(map) and sound.can_await_the_dead(map)
 
     def given_up(self, map: Map) -> set[str]:
         """The silent machines for which the move does not wait."""

@@ -138,6 +138,7 @@ class Mover:
             self.walked = Walked(map.version, team, start_of(map.watermark))
         slots, start, left = share_of(map.layout, team, self._live.me.id), self.walked.end, Left()
         while start != END and slots.any():
+            self._require_current(map)
             census = await self._census(map, start, slots)
             await self._walk_page(census, team, left)
             start = census.end
@@ -269,8 +270,7 @@ class Mover:
 
     async def _place(self, map: Map, team: Collection[str], entries: Entries) -> Left:
         async with self._busy_turn if self._placer.are_users_busy else nullcontext():
-            if self._live.map.version != map.version:
-                raise Unavailable("the map has changed")
+            self._require_current(map)
             began, keys, crowded = time.monotonic(), unpack(entries), dict[str, list[str]]()
             sightings = await self._maker.look(map, [name_of(key) for key in keys])
             for key, size_bytes in zip(keys, (lengths_of(entries) * ks_of(entries)).tolist(), strict=True):
@@ -288,6 +288,10 @@ class Mover:
             if self._placer.are_users_busy:
                 await asyncio.sleep(BUSY_REST_RATIO * (time.monotonic() - began))
             return left
+
+    def _require_current(self, map: Map) -> None:
+        if self._live.map.version != map.version:
+            raise Unavailable("the map has changed")
 
     def _without_room(self, map: Map, name: str, size_bytes: int, holdings: Holdings) -> list[str]:
         """Those that would refuse their fragments. Then nothing is read, and no other disk is filled in vain."""

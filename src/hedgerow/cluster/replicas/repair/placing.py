@@ -74,7 +74,8 @@ class Placer:
         objects, failures = await self._maker.read(due)
         await self._spread(map, team, objects, due, left)
         for name, error in failures.items():
-            if not isinstance(error, Lost):
+            awaits_the_dead = due[name].is_too_damaged_without_the_dead(map)
+            if not isinstance(error, Lost) and (are_published or not awaits_the_dead):
                 left.unread.add(name)
                 continue
             is_kept = not isinstance(error, Damaged) or await self._salvage(
