@@ -164,6 +164,9 @@ class Nodes:
                 self._timeout_factor = min(self._timeout_factor + 1, _MOST_TIMEOUT_FACTOR)
         if not node.is_down:
             node.is_down, node.check_at = True, now + _CHECK_SECONDS
+        if all(each.is_down for each in self.all.values()):  # Retired ones of the URL may be back.
+            with self._learning:
+                self.all = {it: self._unchecked(it) for it in self._given} | self.all
 
     def _cheapest(self, failed: Node | None) -> Node:
         nodes = list(self.all.values())

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from hedgerow.api.hosts import PROTOCOL
+from hedgerow.cluster.calls.dialling import Resolver
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
@@ -104,7 +105,8 @@ class Usage(msgspec.Struct):
 
 class Supervisors(AbstractAsyncContextManager["Supervisors"]):
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0))
+        connector = aiohttp.TCPConnector(ssl=ssl_context, limit=0, resolver=Resolver())
+        self._session = aiohttp.ClientSession(connector=connector)
 
     async def status(self, node: Node, timeout_s: float = _PROMPT_S) -> Status | None:
         """None if the node does not answer promptly."""

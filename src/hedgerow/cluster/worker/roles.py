@@ -1,7 +1,6 @@
 """Puts each role together from its parts."""
 
 import asyncio
-import gc
 import logging
 import os
 import resource
@@ -47,6 +46,7 @@ from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
+from hedgerow.cluster.worker.cycles import collect_cycles
 from hedgerow.collect import published
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
@@ -61,6 +61,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import is_intact
 from hedgerow.storage.refs import Refs
+from hedgerow.util.tasks import spawn
 
 _BUNDLERS = 8
 _SMALL_CACHE_BYTES = 128 << 20
@@ -244,8 +245,7 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     cluster, me = passed_cluster(cluster_file, name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    gc.freeze()
-    gc.set_threshold(20_000)
+    spawn(collect_cycles())
     peers, refs = connect(cluster, me)
 
     async def read_map() -> None:
