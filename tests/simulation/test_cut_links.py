@@ -16,7 +16,8 @@ from hedgerow.cluster.calls import peers as peers_module
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.journal import JournalRefs, client, homes
-from hedgerow.cluster.journal.protocol import HOLD_SECONDS, LEADER, NOT_LEADING
+from hedgerow.cluster.journal.consensus.chain import BLANK
+from hedgerow.cluster.journal.protocol import HOLD_SECONDS, LEADER, LEADS, NOT_LEADING, Lead
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -57,7 +58,7 @@ class Network(peers_module.Peers):
         if method == LEADER.name:
             return msgpack.encode(self.leader and self.cluster.node(self.leader))
         if node.name == self.leader:
-            return msgpack.encode([None])
+            return msgpack.encode(Lead("", 0, BLANK, 0, False) if method == LEADS.name else [None])
         await asyncio.sleep(HOLD_SECONDS)
         return NOT_LEADING
 
