@@ -53,13 +53,13 @@ def test_a_read_is_short_where_the_object_ends(server):
 def test_a_listing_that_cannot_go_on_is_refused(server):
     server.answer = listing("<IsTruncated>true</IsTruncated>")
     with pytest.raises(OSError, match="only some"):
-        list(Bucket("b").sizes(""))
+        list(Bucket("b").listing(""))
 
 
 @pytest.mark.parametrize(("said", "key"), [("", "a+%41"), ("<EncodingType>url</EncodingType>", "a A")])
 def test_keys_are_decoded_only_if_the_server_encoded_them(server, said, key):
     server.answer = listing(said)
-    assert list(Bucket("b").sizes("")) == [(key, 1)]
+    assert list(Bucket("b").listing("")) == [(key, 1, "")]
 
 
 def test_a_redirect_is_not_followed(server):

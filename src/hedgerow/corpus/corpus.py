@@ -5,18 +5,19 @@ from __future__ import annotations
 import io
 import os
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import replace
-from itertools import islice
+from itertools import filterfalse, islice
 from pathlib import Path
 
-from hedgerow.corpus import dumps, id_columns, partitions
+from hedgerow.corpus import dumps, id_columns, mirror, partitions, versions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.known import KnownClips
-from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report
+from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report, Span, recording_of
 from hedgerow.corpus.names import chosen_column, is_named_text
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.repeats import Repeats
@@ -216,7 +217,26 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
             items = id_columns.renamed(items, path, reading)
         if reading.options.id_column:
             items = id_columns.required(items, path, reading.options.id_column)
-        yield from chunks(items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS)
+        own = [path] * path.is_file()
+        _require_same(own)
+        for item in chunks(
+            items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS
+        ):
+            if isinstance(item, Chunk):
+                _require_same([*own, *(_archives(item) if reading.options.audio else ())])
+            yield item
+
+
+def _archives(chunk: Chunk) -> set[str]:
+    """The local files in which its rows give places."""
+    recordings = () if set(map(type, chunk.audio)) == {str} else map(recording_of, chunk.audio)
+    return set(filterfalse(mirror.of, {each.path for each in recordings if type(each) is Span}))
+
+
+def _require_same(files: Iterable[PathLike]) -> None:
+    for file in files:
+        with suppress(OSError):  # Reading it will say what is wrong.
+            versions.stat(file)
 
 
 def _check(options: Options) -> None:

@@ -73,8 +73,10 @@ def expand(pattern: str) -> Iterator[str]:
     if os.path.lexists(pattern) or not (match := _RANGE.search(pattern)):
         yield pattern
         return
-    for number in range(int(match[1]), max(int(match[1]), int(match[2])) + 1):
-        yield from expand(f"{pattern[: match.start()]}{number:0{len(match[1])}}{pattern[match.end() :]}")
+    first, last = int(match[1]), int(match[2])
+    step, digits = (1, len(match[1])) if first <= last else (-1, len(match[2]))
+    for number in range(first, last + step, step):
+        yield from expand(f"{pattern[: match.start()]}{number:0{digits}}{pattern[match.end() :]}")
 
 
 def _named_file(path: Path, reading: Reading) -> tuple[str, Path]:

@@ -7,7 +7,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import compress, filterfalse, islice
+from itertools import chain, compress, filterfalse, islice
 from pathlib import Path
 
 import numpy as np
@@ -150,7 +150,11 @@ class Inventory:
     def lost(self, is_error: bool) -> Iterator[Problem]:
         """The unread clips. If they are no error, they join the other files in `notes`."""
         with self._clips:
-            for path, _ in self._clips.items():
+            tarred = (os.fsdecode(path) for _, path in self._reading.tarred.items() if path)
+            unskipped = (
+                path for path in tarred if not tree.is_skipped(*os.path.split(path), self._reading.options)
+            )
+            for path in chain((path for path, _ in self._clips.items()), unskipped):
                 if is_error:
                     cause = (
                         "it holds audio that no manifest names; name the manifests to import, or use --skip"

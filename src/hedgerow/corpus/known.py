@@ -24,6 +24,7 @@ from hedgerow.corpus.model import Audio, Chunk, Problem, Reading, Segment, recor
 from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.payloads import digests
+from hedgerow.corpus.spellings import SAME_WITHIN_S, Match, Spellings
 from hedgerow.corpus.times import start_column
 from hedgerow.errors import InvalidInput
 
@@ -39,6 +40,7 @@ class _Twin(NamedTuple):
     row: int
     id: str
     is_close: bool  # the row itself gives that name; otherwise it is only the end of a longer path
+    match: Match | None = None  # if its id spells the row's start in another way
 
 
 class _Names(NamedTuple):
@@ -64,6 +66,7 @@ class KnownClips:
         self._parquet = {str(source.path) for source in sources if source.format == "parquet"}
         self._stems, self._present, self._rows = Hashes(), Hashes(), 0
         self._others = Lookup()  # the branch's ids that may be twins, under their names
+        self._spellings = Spellings(self._times_under)
         self._renamed, self._count = Lookup(), 0  # both ways
 
     def enter(self, chunk: Chunk) -> None:
@@ -161,12 +164,17 @@ class KnownClips:
         prefix, name, paths, starts, has_audio = self._names(file, cells, audio)
         keys = {f"={prefix}{each}": is_close for each, is_close in paths.items()}
         keys |= {} if has_audio else {f"/{prefix}{name}": False}
-        return {
-            twin: _Twin(row, twin, is_close)
-            for key, is_close in sorted(keys.items(), key=lambda item: item[1])
-            for each in starts
-            for twin in self._others.starting(f"{key}@{each}\n")
-        }.values()
+        found: dict[str, _Twin] = {}
+        for key, is_close in sorted(keys.items(), key=lambda item: item[1]):
+            alike = (twin for each in starts for twin in self._others.starting(f"{key}@{each}\n"))
+            matches = self._spellings.of(audio, key) if has_audio and isinstance(audio, Segment) else {}
+            found |= {twin: _Twin(row, twin, is_close, matches.get(twin)) for twin in (*alike, *matches)}
+        return found.values()
+
+    def _times_under(self, key: str) -> Iterator[tuple[float, float | None, str]]:
+        for sample in self._others.starting(f"{key}@"):
+            if times := _TIMES.search(sample):
+                yield float(times[1]), float(times[2]) if times[2] else None, sample
 
     def _compare(self, chunk: Chunk, doubts: Lookup) -> None:
         rows = cells_of(chunk.table)
@@ -185,7 +193,14 @@ class KnownClips:
         )
         removed = [twin for twin in twins if twin.id not in theirs and not present[twin.row]]
         twins = [twin for twin in twins if twin.id in theirs]
-        twins = [twin for twin in twins if _start(rows[twin.row]) == _start(theirs[twin.id])]
+        sure = {
+            twin
+            for twin in twins
+            if twin.match == "part" or _start(rows[twin.row]) == _start(theirs[twin.id])
+        }
+        twins = [
+            twin for twin in twins if twin in sure or _may_be_respelt(twin, rows[twin.row], theirs[twin.id])
+        ]
         readable = (twin for twin in twins if self._reading.options.audio and chunk.audio[twin.row])
         wanted = {twin.row for twin in readable if theirs[twin.id].get("payload")}
         order = sorted(wanted)
@@ -196,12 +211,14 @@ class KnownClips:
             is_equal = both[0] == both[1] if all(both) else None
             if present[twin.row] and (not is_equal or theirs[ids[twin.row]]["payload"] in (None, both[0])):
                 continue
+            if twin not in sure and not is_equal:
+                continue
             if twin.row in payloads or twin.row not in wanted:  # or else it will be left out
                 self._judge(chunk, twin, ours, other, is_equal, doubts)
-        self._compare_removed(chunk, removed)
+        self._compare_removed(chunk, rows, removed)
 
-    def _compare_removed(self, chunk: Chunk, twins: list[_Twin]) -> None:
-        """A clip that was removed keeps its id too, and so stays out. Only its payload can show that it is the one."""
+    def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin]) -> None:
+        """A clip that was removed keeps its id too, and so stays out. Its payload shows it, or its path and times."""
         ids, prefix = chunk.ids(), self._files[chunk.file][0]
         twins = [
             twin
@@ -210,15 +227,24 @@ class KnownClips:
             and chunk.audio[twin.row]
             and not self._renamed.get(f">{ids[twin.row]}")
             if not self._are_own_ids(chunk.file, ids[twin.row], twin.id)
-            if _are_alike(ids[twin.row], twin.id, prefix) and _parts(ids[twin.row])[1] == _parts(twin.id)[1]
+            if _are_alike(ids[twin.row], twin.id, prefix)
+        ]
+        before = self._held.last_seen({twin.id for twin in twins if twin.match == "start"}, ["payload_start"])
+        twins = [
+            twin
+            for twin in twins
+            if twin.match == "part"
+            or _parts(ids[twin.row])[1] == _parts(twin.id)[1]
+            or _may_be_respelt(twin, rows[twin.row], before.get(twin.id, {}))
         ]
         theirs = self._held.removed_payloads({twin.id for twin in twins})
         order = sorted({twin.row for twin in twins if theirs.get(twin.id)})
         ours = {order[at]: each for at, each in digests(chunk.take(order), self._bounds).items()}
         for twin in twins:
             is_same = twin.row in ours and ours[twin.row] == theirs.get(twin.id)
+            is_respelt = twin.match == "part" and _TIMES.sub("@", twin.id) == _TIMES.sub("@", ids[twin.row])
             if (
-                is_same
+                (is_same or is_respelt)
                 and not self._renamed.get(f">{ids[twin.row]}")
                 and self._renamed.add(f"<{twin.id}", ids[twin.row])
             ):
@@ -289,6 +315,16 @@ def _guesses(sample: str, names: _Names, recording: object, is_present: bool) ->
     files = (each for each in (sample, recording) if isinstance(each, str) and is_audio_file(each))
     suffixes = {*_SUFFIXES, *(each[each.rindex(".") :] for each in files)}
     return (each + suffix for each in paths for suffix in suffixes)
+
+
+def _may_be_respelt(twin: _Twin, ours: Cells, theirs: Cells) -> bool:
+    """Whether an equal payload would show it to be the row's part. That of a whole recording shows no place."""
+    starts = [each.get("payload_start") or 0 for each in (ours, theirs)]
+    return (
+        bool(twin.match)
+        and all(type(each) in (int, float) for each in starts)
+        and abs(starts[0] - starts[1]) <= SAME_WITHIN_S
+    )
 
 
 def _path(sample: str, prefix: str) -> str:

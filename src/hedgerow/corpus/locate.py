@@ -7,6 +7,8 @@ import re
 from functools import lru_cache
 from pathlib import Path
 
+from hedgerow.corpus import tree
+from hedgerow.corpus.mirror import bucket_of
 from hedgerow.corpus.model import Command, Options, Recording, Span, Unreadable
 
 _PLAIN = re.compile(r"\w[\w./-]*", re.ASCII)
@@ -18,7 +20,13 @@ _IN_ZIP = re.compile(r"(.+\.zip):(\d{1,18}):(\d{1,18})")  # fairseq's offset and
 def working_folders(manifest: Path) -> list[Path]:
     """Where a Kaldi or Lhotse recipe may have been run from: here, or at or above its manifest."""
     folder = manifest.absolute().parent
-    return [folder, *folder.parents[:3], Path.cwd()]
+    return [
+        each for each in (folder, *folder.parents[:3], Path.cwd()) if bucket_of(each) == bucket_of(folder)
+    ]
+
+
+def _leaves_bucket(root: str, path: str) -> bool:
+    return ".." in path and bucket_of(root + path) != bucket_of(root)
 
 
 class Locator:
@@ -32,8 +40,8 @@ class Locator:
         self._roots_with = lru_cache(1024)(self._find_roots_with)
 
     def __call__(self, written: object) -> Recording:
-        if self._only_root and type(written) is str and _PLAIN.fullmatch(written):  # the usual case, quickly
-            return self._only_root + written
+        if self._only_root and type(written) is str and _PLAIN.fullmatch(written) and ".." not in written:
+            return self._only_root + written  # the usual case, quickly
         if isinstance(written, list) and len(written) == 1:
             written = written[0]
         if isinstance(written, list) and written:
@@ -56,6 +64,8 @@ class Locator:
             written = _PLACEHOLDER.sub("", written)
         if written.startswith("/"):
             return written
+        if _leaves_bucket(self._roots[0], written):
+            return Unreadable(f"its path leads out of its bucket: {written}")
         return self._roots[0] + written if len(self._roots) == 1 else self._search(written)
 
     def command(self, text: str) -> Recording:
@@ -64,12 +74,15 @@ class Locator:
         return Unreadable(f"its audio comes from a command, which only --run-commands runs: {text.strip()}")
 
     def _find_roots_with(self, folder: str) -> list[str]:
-        return [root for root in self._roots if os.path.isdir(root + folder)]
+        roots = self._roots_with(folder.partition("/")[0]) if "/" in folder else self._roots
+        return [
+            root for root in roots if not _leaves_bucket(root, folder) and tree.exists(f"{root}{folder}/")
+        ]
 
     def _search(self, written: str) -> Recording:
         paths = [root + written for root in self._roots_with(written.rpartition("/")[0])]
         if len(paths) > 1:
-            paths = list({os.path.realpath(path) for path in paths if os.path.exists(path)})
+            paths = list({os.path.realpath(path) for path in paths if tree.exists(path)})
         if len(paths) > 1:
             return Unreadable(f"its audio could be {' or '.join(sorted(paths))}; choose with --audio-root")
         return paths[0] if paths else self._roots[0] + written

@@ -3,22 +3,22 @@
 from __future__ import annotations
 
 import io
-import os
 import shutil
 import tempfile
-from collections.abc import Collection, Iterator
+from collections import deque
+from collections.abc import Collection
+from contextvars import copy_context
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import IO
 
-from hedgerow.client.links.buckets import SCHEME, Bucket
+from hedgerow.client.links.buckets import SCHEME
 from hedgerow.client.reading.streams import prefetch
-from hedgerow.corpus import tree
+from hedgerow.corpus import tree, versions
 from hedgerow.corpus.detect import expand
 from hedgerow.corpus.formats import tars
-from hedgerow.corpus.mirror import Mirror
-from hedgerow.corpus.model import Options, Problem
+from hedgerow.corpus.mirror import Mirror, get
+from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.links import stays_inside
@@ -30,24 +30,18 @@ _AHEAD_BYTES = 4096
 _SELF_CONTAINED = (*tars.TARS, ".parquet")
 
 
-def fill(mirror: Mirror, patterns: Collection[str], options: Options) -> list[Problem]:
-    """Returns the objects whose keys cannot be paths."""
-    sizes, problems = {}, []
+def fill(mirror: Mirror, patterns: Collection[str], options: Options) -> None:
+    sizes = {}
     try:
         for named in (url.rstrip("/") for pattern in patterns for url in expand(pattern)):
             top = Path(mirror.path(named))
             skipping = replace(options, skip=tree.anchored(options.skip, [top, top.parent]))
-            for url, size in _needed(named):
-                if not stays_inside(url.removeprefix(SCHEME)):
-                    problems += [Problem(url, 0, "its key is not a plain path, so it was not read")] * bool(
-                        size
-                    )
-                elif not (options.skip and _is_skipped(Path(mirror.path(url)), top, skipping)):
+            for url, size in _needed(mirror, named):
+                if not (options.skip and _is_skipped(Path(mirror.path(url)), top, skipping)):
                     sizes[url] = size
         _make(mirror, sizes)
     except OSError as error:
         raise InvalidInput(mirror.shown(f"cannot read the corpus in its bucket: {error}")) from None
-    return problems
 
 
 def _is_skipped(path: Path, named: Path, options: Options) -> bool:
@@ -58,13 +52,13 @@ def _is_skipped(path: Path, named: Path, options: Options) -> bool:
 def _make(mirror: Mirror, sizes: dict[str, int]) -> None:
     others = [each for each in sizes.items() if not is_audio_file(each[0])]
     _require_room(sum(size for url, size in others if not url.lower().endswith(".tar")))
-    for folder in {os.path.dirname(mirror.path(url)) for url in sizes}:
-        os.makedirs(folder, exist_ok=True)
-    for url, size in sizes.items():
-        if size or not os.path.isdir(mirror.path(url)):  # Some tools mark a folder with an empty object.
-            with open(mirror.path(url), "wb", 0) as file:
-                file.truncate(size)
-    mirror.copied.update(filter(None, prefetch(partial(_copy, mirror), others, _AT_ONCE)))
+    for folder in {url[: url.rindex("/") + 1] for url in sizes}:
+        mirror.make(folder, 0)
+    # Some tools mark a folder with an empty object.
+    mirror.unplaced |= {url: None for url, size in sizes.items() if not mirror.make(url, size) and size}
+    context = copy_context()
+    wanted = [each for each in others if each[1] and each[0] not in mirror.unplaced]
+    deque(prefetch(lambda each: context.copy().run(mirror.fill, each), wanted, _AT_ONCE), 0)
 
 
 def _require_room(size_bytes: int) -> None:
@@ -75,42 +69,38 @@ def _require_room(size_bytes: int) -> None:
         )
 
 
-def _needed(url: str) -> Iterator[tuple[str, int]]:
+def _needed(mirror: Mirror, url: str) -> list[tuple[str, int]]:
     """A folder's objects, or a shard alone, or all that lie beside or below a manifest."""
-    name, _, key = url.removeprefix(SCHEME).partition("/")
     if not stays_inside(url.removeprefix(SCHEME)):
         raise InvalidInput(f"{url}: not a plain path in a bucket")
-    bucket = Bucket(name)
-    if not (found := list(bucket.sizes(key and f"{key}/"))):
-        if (first := next(bucket.sizes(key), None)) is None or first[0] != key:
-            raise NotFound(f"{url}: no such file or folder")
-        found = (
-            [first] if key.lower().endswith(_SELF_CONTAINED) else [*bucket.sizes(key[: key.rfind("/") + 1])]
-        )
-    return ((f"{SCHEME}{name}/{each}", size) for each, size in found)
+    if found := mirror.all_below(f"{url}/"):
+        return found
+    if "/" not in url.removeprefix(SCHEME) or (size := mirror.size(url)) is None:
+        raise NotFound(f"{url}: no such file or folder")
+    return (
+        [(url, size)]
+        if url.lower().endswith(_SELF_CONTAINED)
+        else mirror.all_below(url[: url.rindex("/") + 1])
+    )
 
 
-def _copy(mirror: Mirror, listed: tuple[str, int]) -> str | None:
-    """Returns its path, if all of it was copied."""
-    url, size = listed
-    if not size:
-        return None
-    with Path(path := mirror.path(url)).open("r+b", 0) as file:
+def copy(url: str, path: str, size: int) -> bool:
+    """Fills an object's hole, but for the audio in a tar. Returns whether all of it was copied."""
+    with open(path, "r+b", 0) as file:
         source = _Copying(url, size, file)
         if url.lower().endswith(".tar") and tars.read_all_but_audio(io.BufferedReader(source, _AHEAD_BYTES)):
-            return None
+            return False
         source.seek(0)
         while source.read(min(size, _STEP_BYTES)):
             pass
-    return path
+    return True
 
 
 class _Copying(io.RawIOBase):
     """An object. Whatever is read of it is written to the same place in a file."""
 
     def __init__(self, url: str, size: int, file: IO[bytes]) -> None:
-        self._bucket, _, self._key = url.removeprefix(SCHEME).partition("/")
-        self._size, self._file = size, file
+        self._url, self._size, self._file = url, size, file
 
     def readable(self) -> bool:
         return True
@@ -123,8 +113,8 @@ class _Copying(io.RawIOBase):
 
     def readinto(self, room: memoryview) -> int:  # type: ignore[override]
         size = max(min(len(room), self._size - (at := self._file.tell())), 0)
-        if len(data := Bucket(self._bucket).read(self._key, at, size)) != size:
-            raise OSError(f"{self._key} changed while it was read")
+        if len(data := get(self._url, at, size)) != size:
+            raise versions.changed(self._url)
         room[:size] = data
         if self._file.write(data) != size:
             raise OSError("the temporary folder is full: set TMPDIR")

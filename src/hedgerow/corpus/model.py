@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import msgspec
 import pyarrow as pa
 
+from hedgerow.corpus.lookup import Lookup
 from hedgerow.errors import InvalidInput
 
 
@@ -132,6 +133,7 @@ class Segment(msgspec.Struct, frozen=True):
     maybe_cut: bool = False  # the file may be this part alone, and the times say where it came from
     slack: float = 0.0  # a file within this of the duration is the part alone, wherever that starts
     in_columns: bool = True  # the row's `duration`, or else its `end`, says in seconds where it stops
+    is_uncut: bool = False  # its payload is the whole recording
 
 
 class Head(msgspec.Struct, frozen=True, gc=False):
@@ -287,6 +289,7 @@ class Reading:
     refused: dict[Path, str] = field(default_factory=dict)  # why a file was not taken for a manifest
     clips_near: dict[Path, dict[str, list[str]]] = field(default_factory=dict)  # a cache: paths by stem
     clips: dict[tuple[Path, bool], Any] = field(default_factory=dict)  # a cache of `Clips`
+    tarred: Lookup = field(default_factory=Lookup)  # the clips in NeMo's tars: a path, until a row takes it
     manifests: list[Path] = field(default_factory=list)
     partitions: set[str] = field(default_factory=set)  # the names to which manifests' folders give values
     in_folder: bool = False  # the user named the root

@@ -2,21 +2,23 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 import stat
 import subprocess
-import threading
+import tempfile
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import copy_context
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.corpus import mirror, sound
+from hedgerow.corpus import mirror, shelf, sound, versions
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
@@ -41,9 +43,7 @@ PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
 LARGE_BYTES = 16 << 20  # audio of more than this is read on its turn, and not ahead
 MAX_PAYLOAD_BYTES = 1 << 30
 _BYTES_A_SECOND = 1 << 16  # roughly, of a segment that is not cut yet
-
-_last_command = threading.local()  # segments of one recording are usually neighbours
-_last_download = threading.local()
+_STEP_BYTES = 8 << 20
 
 
 class _Piece(NamedTuple):
@@ -65,7 +65,9 @@ def with_payloads(
             if place < len(pending) and isinstance(chunk := pending[place], Chunk):
                 if place and sum(isinstance(entry, Future) for entry in pending) >= 2 * jobs:
                     return
-                pending[place] = pool.submit(_load_piece, chunk[:rows_per_piece], bounds, with_origins)
+                pending[place] = pool.submit(
+                    copy_context().run, _load_piece, chunk[:rows_per_piece], bounds, with_origins
+                )
                 if len(chunk) > rows_per_piece:
                     pending.insert(place + 1, chunk[rows_per_piece:])
 
@@ -142,8 +144,8 @@ def _size(audio: Audio) -> float:
         return audio.duration * _BYTES_A_SECOND
     if isinstance(recording := recording_of(audio), Span):
         return recording.size or 0
-    with suppress(BadRow):
-        return _file_size(recording) if isinstance(recording, str) else 0
+    with suppress(OSError):
+        return os.path.getsize(recording) if isinstance(recording, str) else 0
     return 0
 
 
@@ -173,6 +175,8 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
         paths = os.fsencode("\0".join(names) + "\0")  # type: ignore[arg-type]
     except TypeError:
         return None
+    if versions.has_failures() and any(map(versions.failure, names)):
+        return None
     data, offsets = pa.allocate_buffer(PIECE_BYTES), np.zeros(len(audio) + 1, np.int32)
     count = read_files(paths, data, offsets[1:])
     if count == 0 or not np.diff(offsets[: count + 1]).all():
@@ -194,7 +198,7 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
 
 
 def digests(chunk: Chunk, bounds: Bounds) -> dict[int, bytes]:
-    """Those of the rows' payloads that can be read, by row."""
+    """Those of the rows' payloads that can be read, by row. The others fail again when they are loaded."""
     found: dict[int, bytes] = {}
     for item in with_payloads([replace(chunk, lines=list(range(len(chunk))))] if chunk else [], 4, bounds):
         if isinstance(item, Chunk):
@@ -206,54 +210,114 @@ def digests(chunk: Chunk, bounds: Bounds) -> dict[int, bytes]:
 
 
 def shape_of(recording: Recording) -> sound.Shape | None:
-    """None if it cannot be read or decoded, which is reported when its row is loaded."""
+    """None if it cannot be decoded, or cannot be read, which is then reported when its row is loaded."""
+    return shape if isinstance(shape := shape_or_fault(recording), sound.Shape) else None
+
+
+def shape_or_fault(recording: Recording) -> sound.Shape | Unreadable:
     try:
-        return sound.shape_of(_source(recording))
-    except BadRow:
-        return None
+        with _opened(recording, is_shared=True) as source:
+            return sound.shape_of(source)
+    except BadRow as error:
+        return Unreadable(str(error))
 
 
-def _source(recording: Recording) -> str | bytes:
-    """The path of a file that can be read, which need not all be, or else the audio's bytes."""
-    if not isinstance(recording, str) or mirror.remote(recording):
-        return _read(recording)
-    _file_size(recording)
-    return recording
+@contextmanager
+def _opened(recording: Recording, is_shared: bool) -> Iterator[str | bytes]:
+    """The path of a file, which need not all be read, or else the audio's bytes. Rows may share one copy."""
+    name = _name_of(recording)
+    with nullcontext() if name is None else versions.failing_alike(name):
+        is_local = isinstance(recording, str) and not mirror.remote(recording)
+        if is_local:
+            _file_size(path := str(recording))
+        elif name is not None and (is_shared or isinstance(recording, Command)):
+            with _reading(tempfile.gettempdir()):
+                copy = shelf.get(name, lambda: _blocks(recording))
+            path = copy.path
+        else:
+            path = ""
+        source = path or _read(recording)
+        with _reading(path):
+            if sound.is_cut_short(source):
+                raise BadRow("its audio file is cut short: it ends before the length that its header states")
+    try:
+        yield source
+    except OSError as error:
+        raise versions.unreadable(path or "a recording", error) from None
+    finally:
+        if is_local:
+            with suppress(OSError):
+                versions.stat(path)
+
+
+def _name_of(recording: Recording) -> Hashable:
+    if isinstance(recording, Span):
+        return recording.path, recording.offset, recording.size
+    return recording if isinstance(recording, str | Command) else None
+
+
+@contextmanager
+def _reading(path: str) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        raise BadRow(f"audio file not found: {path}") from None
+    except OSError as error:
+        if error.errno not in versions.LASTING:
+            raise versions.unreadable(path, error) from None
+        raise BadRow(f"cannot read {path}: {error.strerror}") from None
 
 
 def _load(audio: Audio) -> tuple[bytes | None, bool]:
     assert not isinstance(audio, Timed)
     if (recording := recording_of(audio)) is None:
         return None, False
-    source = _source(recording)
+    with _opened(recording, is_shared=isinstance(audio, Segment)) as source:
+        if isinstance(audio, Head) and _seconds(source) > audio.duration + sound.ROUNDING_S:
+            if audio.doubt:
+                raise BadRow(audio.doubt)
+            audio = Segment(source, 0.0, audio.duration)
+        if isinstance(audio, Segment) and (part := sound.cut(source, audio)):
+            return part, True
+        return _read(source) if isinstance(source, str) else source, False
+
+
+def _seconds(source: str | bytes) -> float:
     try:
-        if sound.is_cut_short(source):
-            raise BadRow("its audio file is cut short: it ends before the length that its header states")
-    except OSError as error:
-        raise BadRow(f"cannot read {source!s}: {error.strerror}") from None
-    if (
-        isinstance(audio, Head)
-        and (shape := shape_of(source))
-        and shape.seconds > audio.duration + sound.ROUNDING_S
-    ):
-        if audio.doubt:
-            raise BadRow(audio.doubt)
-        audio = Segment(source, 0.0, audio.duration)
-    if isinstance(audio, Segment) and (part := sound.cut(source, audio)):
-        return part, True
-    return _read(source) if isinstance(source, str) else source, False
+        return sound.shape_of(source).seconds
+    except BadRow:
+        return 0
+
+
+def _blocks(recording: Recording) -> Iterator[bytes]:
+    """All of it, in little memory."""
+    if isinstance(recording, Command):
+        yield from _run(recording.text)
+    elif isinstance(recording, str):
+        for offset in itertools.count(0, _STEP_BYTES):  # A byte more shows that another step follows.
+            data = mirror.read(recording, offset, _STEP_BYTES + 1)
+            if offset and not data:
+                raise versions.changed(recording)
+            yield _read(data[:_STEP_BYTES])
+            if len(data) <= _STEP_BYTES:
+                return
+    elif isinstance(recording, Span) and (size := recording.size):
+        for done in range(0, size, _STEP_BYTES):
+            step = min(_STEP_BYTES, size - done)
+            yield _read(Span(recording.path, recording.offset + done, step, recording.unpacked))
+    else:
+        yield _read(recording)
 
 
 def _read(recording: Recording) -> bytes:
     match recording:
         case Unreadable(reason):
             raise BadRow(reason)
-        case Command(text):
-            data = _run(text)
         case Span(path, offset, size, unpacked):
             data = unpacked(offset, size or 0) if unpacked else _read_span(path, offset, size)
-        case str(path) if url := mirror.remote(path):
-            data = _download(path, url)
+        case str(path) if mirror.remote(path):
+            if len(data := mirror.read(path, 0, MAX_PAYLOAD_BYTES + 1)) > MAX_PAYLOAD_BYTES:
+                raise BadRow(f"its audio is over 1 GiB: {path}")
         case str(path):
             data = _read_span(path, 0, _file_size(path))
         case _:
@@ -265,12 +329,8 @@ def _read(recording: Recording) -> bytes:
 
 
 def _file_size(path: str) -> int:
-    try:
-        info = os.stat(path)
-    except FileNotFoundError:
-        raise BadRow(f"audio file not found: {path}") from None
-    except OSError as error:
-        raise BadRow(f"cannot read {path}: {error.strerror}") from None
+    with _reading(path):
+        info = versions.stat(path)
     if not stat.S_ISREG(info.st_mode):
         raise BadRow(f"its audio is not a regular file: {path}")
     if info.st_size == 0:
@@ -291,33 +351,25 @@ def _read_span(path: str, offset: int, size: int | None) -> bytes:
 
 
 def _read_some(path: str, offset: int, size: int) -> bytes:
-    if url := mirror.remote(path):
-        return mirror.read(url, offset, size)
+    if mirror.remote(path):
+        return mirror.read(path, offset, size)
     if offset >= _file_size(path):
         return b""
-    try:
+
+    def read() -> bytes:
         with open(path, "rb") as file:
             file.seek(offset)
-            return file.read(size)
-    except OSError as error:
-        raise BadRow(f"cannot read {path}: {error.strerror}") from None
+            data = file.read(size)
+            versions.stat(path, file.fileno())
+        return data
+
+    with _reading(path):
+        return versions.patiently(path, read)
 
 
-def _download(path: str, url: str) -> bytes:
-    if getattr(_last_download, "path", None) != path:
-        if len(data := mirror.read(url, 0, MAX_PAYLOAD_BYTES + 1)) > MAX_PAYLOAD_BYTES:
-            raise BadRow(f"its audio is over 1 GiB: {url}")
-        _last_download.path, _last_download.data = path, data
-    kept: bytes = _last_download.data
-    return kept
-
-
-def _run(command: str) -> bytes:
-    if getattr(_last_command, "text", None) != command:
-        done = subprocess.run(command, shell=True, stdin=subprocess.DEVNULL, capture_output=True)
-        if done.returncode:
-            said = done.stderr.decode(errors="replace").strip()[-200:]
-            raise BadRow(f"its command failed with status {done.returncode}: {said}")
-        _last_command.text, _last_command.output = command, done.stdout
-    output: bytes = _last_command.output
-    return output
+def _run(command: str) -> Iterator[bytes]:
+    done = subprocess.run(command, shell=True, stdin=subprocess.DEVNULL, capture_output=True)
+    if done.returncode:
+        said = done.stderr.decode(errors="replace").strip()[-200:]
+        raise BadRow(f"its command failed with status {done.returncode}: {said}")
+    yield _read(done.stdout)

@@ -185,6 +185,8 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
     try:
         file, shape = _open(source)
     except BadRow as error:
+        if segment.is_uncut:
+            return None
         raise BadRow(f"{error}, so it cannot be cut; --whole-recordings stores it uncut") from None
     with file:
         start, length = segment.start, shape.seconds
@@ -200,7 +202,7 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
         channels = list(segment.channels or every)
         if max(channels) >= shape.channels:
             raise BadRow(f"it needs channel {max(channels)}, but its recording has {shape.channels}")
-        if start == 0 and end >= length - WHOLE_WITHIN_S and channels == every:
+        if segment.is_uncut or (start == 0 and end >= length - WHOLE_WITHIN_S and channels == every):
             return None
         first = round(start * shape.rate)
         frames = min(round((end - start) * shape.rate), shape.frames - first)

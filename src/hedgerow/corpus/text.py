@@ -20,6 +20,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from hedgerow.corpus import versions
 from hedgerow.corpus.model import Options, Problem, Reading
 from hedgerow.corpus.names import (
     AUDIO_SUFFIXES,
@@ -48,9 +49,11 @@ _KEY = re.compile(r'("(?:[^"\\]|\\.)*+")\s*:\s*')
 @contextmanager
 def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
     opener: Any = gzip.open if path.suffix.lower() == ".gz" else open
+    versions.stat(path)
     with io.TextIOWrapper(opener(path, "rb"), options.encoding, "surrogateescape", newline="\n") as file:
         refuse_packed(path, file.buffer.peek(16))
         yield file
+        versions.stat(path, file.fileno())
 
 
 @contextmanager

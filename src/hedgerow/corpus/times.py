@@ -30,7 +30,7 @@ from hedgerow.corpus.model import (
     recording_of,
 )
 from hedgerow.corpus.names import SECONDS_COLUMNS, chosen_column, words_of
-from hedgerow.corpus.payloads import shape_of
+from hedgerow.corpus.payloads import shape_of, shape_or_fault
 
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
@@ -278,7 +278,11 @@ class Timing:
         rate = 1
         if any((time.unit or unit) == "samples" for time in (*row.bounds(), row.duration) if time):
             if not (shape := self._shape(row.recording)):
-                return Segment(row.recording, 0.0, None)  # reading it will say what is wrong
+                if not self._reading.options.audio:
+                    return Segment(row.recording, 0.0, None)
+                if isinstance(found := shape_or_fault(row.recording), Unreadable):
+                    return found
+                shape = found
             rate = shape.rate
         start, duration = _span(row, unit, rate)
         plain = row.plain and all((time.unit or unit) == "seconds" for time in row.bounds())
@@ -303,10 +307,7 @@ class Timing:
     def _uncut(self, chunk: Chunk) -> Chunk:
         """Keeps each recording whole, and says in columns where the sample is in it."""
         table, parts = chunk.table, list(map(self._part, chunk.audio))
-        audio: list[Audio] = [
-            Unreadable(row.doubt) if part and isinstance(row, Head) and row.doubt else recording_of(row)
-            for row, part in zip(chunk.audio, parts, strict=True)
-        ]
+        audio: list[Audio] = list(map(_whole, chunk.audio, parts))
         columns = {
             "payload_start": pa.array([part and part.start for part in parts], pa.float64()),
             "payload_duration": pa.array(
@@ -331,6 +332,12 @@ class Timing:
         if shape and sound.is_cut_already(row.start, row.duration, shape.seconds, row.slack):
             return msgspec.structs.replace(row, start=0.0, in_columns=False)
         return row
+
+
+def _whole(row: Audio, part: Segment | None) -> Audio:
+    if isinstance(row, Segment):  # It must still fit its recording.
+        return msgspec.structs.replace(row, is_uncut=True)
+    return Unreadable(row.doubt) if part and isinstance(row, Head) and row.doubt else recording_of(row)
 
 
 def _unit_of(rows: list[Timed], gaps: set[str]) -> str | Unreadable | None:

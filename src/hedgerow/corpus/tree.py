@@ -1,4 +1,4 @@
-"""Lists a corpus's folders, and finds files in them whatever their letter case."""
+"""Lists a corpus's folders, and finds files in them whatever their letter case. In a mirror, it asks the bucket."""
 
 from __future__ import annotations
 
@@ -6,10 +6,11 @@ import glob
 import os
 import re
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
 
+from hedgerow.corpus import mirror, versions
 from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
@@ -21,10 +22,57 @@ _TABLE_LOGS = {
 }
 
 
+def exists(path: str | Path) -> bool | None:
+    """None if we may not look. A path that ends in a slash must be a folder."""
+    if not (found := mirror.of(path)):
+        try:
+            return bool(versions.patiently(path, lambda: os.stat(path)))
+        except OSError as error:
+            return False if error.errno in versions.ABSENT else None
+        except ValueError:
+            return False
+    held, url = found
+    is_folder = os.fspath(path).endswith("/") or url.count("/") == 2
+    if not url.isascii() and url.encode(errors="replace").decode() != url:  # It can be no key.
+        return False
+    if (folder := url if is_folder else os.path.dirname(url)) not in held.unlisted:
+        with suppress(PermissionError), _asking(url):
+            return held.has_folder(f"{url}/") if is_folder else held.size(url) is not None
+        held.unlisted.add(folder)
+    return None
+
+
+def show(folder: str | Path) -> None:
+    """For whoever is about to list it."""
+    if found := mirror.of(folder):
+        with _asking(found[1]):
+            found[0].show(f"{found[1]}/")
+
+
+def fetch(path: str | Path) -> None:
+    """For whoever is about to open a file that need not lie within what the user named."""
+    if (found := mirror.of(path)) and found[0].path(found[1]) not in found[0].copied and exists(path):
+        held, url = found
+        with _asking(url):
+            if held.make(url, size := held.size(url) or 0):
+                held.fill((url, size))
+
+
+@contextmanager
+def _asking(url: str) -> Iterator[None]:
+    try:
+        yield
+    except PermissionError:
+        raise
+    except OSError as error:
+        raise versions.unreadable(url, error) from None
+
+
 def entries(folder: str | Path, options: Options) -> tuple[list[str], list[str]]:
     """The names of a folder's files and of its folders, less those that the user skips."""
     files: list[str] = []
     folders: list[str] = []
+    show(folder)
     with os.scandir(folder) as found:
         for entry in found:
             (folders if entry.is_dir() else files).append(entry.name)
@@ -63,7 +111,7 @@ def listing(folder: str | Path, options: Options) -> tuple[list[str], list[str]]
 
 
 def require_finished(folder: Path) -> None:
-    if os.path.lexists(folder / UNFINISHED):
+    if exists(folder / UNFINISHED):
         raise InvalidInput(f"{folder} holds an export that has not finished; delete it and export again")
 
 
@@ -72,12 +120,20 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     folders = {Path(os.path.abspath(file)).parent for file in files}
     for folder in sorted(folders.union(*(each.parents for each in folders))):
         for name, (kind, pattern) in _TABLE_LOGS.items():
-            is_log = any(re.fullmatch(pattern, each) for each in glob.iglob("*", root_dir=folder / name))
+            is_log = any(re.fullmatch(pattern, each) for each in names_in(folder / name))
             if is_log and not is_skipped(folder, name, options):
                 raise InvalidInput(
                     f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
                     f"plain Parquet, or to read every file, use --skip {name}"
                 )
+
+
+def names_in(folder: Path) -> list[str]:
+    """Of a folder outside the corpus, which may be absent or someone else's."""
+    with suppress(OSError):
+        show(folder)
+        return versions.patiently(folder, lambda: os.listdir(folder))
+    return []
 
 
 def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
@@ -89,7 +145,7 @@ def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
 
 def walk(folder: Path, options: Options, depth: int = -1) -> Iterator[tuple[Path, list[str]]]:
     """This folder and each below it, with its files. A look to some `depth` passes over what it may not read."""
-    with suppress(*[OSError] * (depth >= 0)):
+    with suppress(*[PermissionError, FileNotFoundError] * (depth >= 0)):
         files, folders = listing(folder, options)
         yield folder, files
         for child in subfolders(folder, folders) if depth else ():
@@ -104,6 +160,7 @@ def clips_under(folder: Path, options: Options) -> Iterator[str]:
 
 def has_clips(folder: Path, options: Options) -> bool:
     """Unlike `clips_under`, it need not list a whole folder."""
+    show(folder)
     with os.scandir(folder) as found:
         for entry in found:
             if entry.name[0] == "." or is_skipped(folder, entry.name, options):

@@ -18,7 +18,7 @@ from hedgerow.client.admin import links
 from hedgerow.client.links.buckets import SCHEME
 from hedgerow.client.links.fetching import READS_AT_ONCE
 from hedgerow.client.op_ids import signed
-from hedgerow.corpus import mirroring
+from hedgerow.corpus import mirroring, shelf, versions
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
 from hedgerow.corpus.corrections import (
     as_given,
@@ -36,7 +36,7 @@ from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.corpus.repeats import NotAnId
-from hedgerow.errors import Conflict, InvalidInput, NotFound
+from hedgerow.errors import Conflict, InvalidInput, NotFound, SourceChanged
 from hedgerow.service.messages import ImportRows
 from hedgerow.util.threads import Pool
 
@@ -98,24 +98,30 @@ def import_corpus(
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
     paths = [os.fspath(each) for each in ([path] if isinstance(path, str | os.PathLike) else path)]
-    with Mirror(lambda: links.places(store.session)) as mirror:
+    with (
+        Mirror(lambda: links.places(store.session), mirroring.copy) as mirror,
+        versions.noting(),
+        shelf.keeping(),
+    ):
         linker = Linker(mirror) if link else None
         root = os.fspath(options.get("audio_root") or "")
         urls = {each: mirror.path(each) for each in (*paths, root) if each.startswith(SCHEME)}
         options |= {"audio_root": urls[root]} if root in urls else {}
         settings = Options(**options, path_of_url=mirror.path_if_placed)
-        unread = mirroring.fill(mirror, urls, settings) if urls else []
+        mirroring.fill(mirror, urls, settings)
         held = Held(store, into)
         try:
             corpus = _corpus(held, [urls.get(each, each) for each in paths], settings, replace or restore)
             tally = Tally(corpus.settle(), on_problem, on_progress, mirror.shown)
             how = _How(settings, replace or restore, restore, message, jobs, in_order, linker, mirror.is_used)
             _import(store, into, held, corpus, tally, how)
-        except (InvalidInput, NotFound) as error:
+        except (InvalidInput, NotFound, SourceChanged) as error:
             error.args = (mirror.shown(str(error)),)
             raise
-        for problem in unread:
-            tally.pass_over(problem)
+        for url in mirror.unplaced:
+            tally.pass_over(
+                Problem(url, 0, "its key is not a plain path that a file can have, so it was not read")
+            )
         return tally.report
 
 

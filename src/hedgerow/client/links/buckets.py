@@ -10,7 +10,7 @@ import re
 import ssl
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 from urllib.parse import quote, unquote_plus, urlencode, urlsplit
 from xml.etree import ElementTree
@@ -21,6 +21,8 @@ SCHEME = "s3://"
 _PAUSES_SECONDS = 0, 0.1, 0.5, 2, 5
 _SILENT_SECONDS = 30
 _PASSING = 408, 429, 500, 502, 503, 504
+_ERRORS = {403: PermissionError, 404: FileNotFoundError}
+_LISTING_ENDS = re.compile(rb"(</(\w+:)?List\w+|<List\w+[^<>]*/)>\s*$")
 _KEYS = "aws_access_key_id", "aws_secret_access_key", "aws_session_token"
 _Answered = tuple[http.client.HTTPResponse, bytes]
 
@@ -45,13 +47,14 @@ class Bucket:
                 "AWS_REGION, AWS_ENDPOINT_URL or a credential has a character that is not plain ASCII"
             )
 
-    def read(self, key: str, offset: int, size: int) -> bytes:
-        """Less, if the object ends."""
+    def read(self, key: str, offset: int, size: int, check: Callable[[str], object] = str) -> bytes:
+        """Less, if the object ends. `check` is given the ETag of the version that was read."""
         if not size:
             return b""
         answer, body = self._get(
             f"{self._path}/{quote(key)}", "", {"range": f"bytes={offset}-{offset + size - 1}"}
         )
+        check(_tag(answer.getheader("etag", "")))
         if answer.status != 206:  # HTTP lets a server send all of it.
             return body[offset : offset + size]
         sent, _, whole = answer.getheader("content-range", "").partition("/")
@@ -60,9 +63,10 @@ class Bucket:
             raise OSError(f"{self._url.netloc} sent other bytes than were asked for")
         return body[:size]
 
-    def sizes(self, prefix: str) -> Iterator[tuple[str, int]]:
-        """Each key that starts so, with the size of its object."""
+    def listing(self, prefix: str, delimiter: str = "") -> Iterator[tuple[str, int, str]]:
+        """Each key that starts so, with its object's size and ETag. Those that go on past a delimiter end there."""
         query = {"list-type": "2", "prefix": prefix, "encoding-type": "url"}
+        query |= {"delimiter": delimiter} if delimiter else {}
         while True:
             _, body = self._get(self._path, urlencode(sorted(query.items()), quote_via=quote), {})
             try:
@@ -71,7 +75,10 @@ class Bucket:
                 raise OSError("the server's answer is no listing") from None
             decode = unquote_plus if page.findtext("{*}EncodingType") == "url" else str
             for each in page.iterfind("{*}Contents"):
-                yield decode(each.findtext("{*}Key", "")), int(each.findtext("{*}Size", "0"))
+                key, size, tag = (each.findtext(f"{{*}}{name}", "") for name in ("Key", "Size", "ETag"))
+                yield decode(key), int(size or 0), _tag(tag)
+            for each in page.iterfind("{*}CommonPrefixes/{*}Prefix"):
+                yield decode(each.text or ""), 0, ""
             if not (token := page.findtext("{*}NextContinuationToken")):
                 if page.findtext("{*}IsTruncated") == "true":
                     raise OSError("the server lists only some of the objects: it must support ListObjectsV2")
@@ -79,6 +86,7 @@ class Bucket:
             query["continuation-token"] = token
 
     def _get(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
+        """Only a listing has a query. Its status may be sent before it fails."""
         pauses = iter(_PAUSES_SECONDS)
         while True:
             try:
@@ -86,9 +94,9 @@ class Bucket:
             except (OSError, http.client.HTTPException) as error:
                 failure = f"{self._url.netloc} does not answer ({error})"
             else:
-                if answer.status in (200, 206):
+                if answer.status in (200, 206) and (not query or _LISTING_ENDS.search(body[-200:])):
                     return answer, body
-                if answer.status == 416:  # It ends before the range.
+                if answer.status == 416 and not query:  # It ends before the range.
                     return answer, b""
                 code = re.search(rb"<Code>(\w+)</Code>", body)
                 failure = (
@@ -96,8 +104,10 @@ class Bucket:
                 )
                 if answer.status in (301, 400, 401, 403):
                     failure += ": check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION"
-                if answer.status not in _PASSING:
-                    raise OSError(failure)
+                if answer.status == 200:
+                    failure += ", which is no listing"
+                elif answer.status not in _PASSING:
+                    raise _ERRORS.get(answer.status, OSError)(failure)
             if (pause := next(pauses, None)) is None:
                 raise OSError(failure)
             time.sleep(pause)
@@ -120,6 +130,10 @@ class Bucket:
             raise
         idle.append(connection)
         return answer, body
+
+
+def _tag(etag: str) -> str:
+    return etag.removeprefix("W/").strip('"')
 
 
 def _connect(scheme: str, host: str) -> http.client.HTTPConnection:

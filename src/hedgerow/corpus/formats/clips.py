@@ -11,7 +11,7 @@ from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
-from hedgerow.corpus import text, tree
+from hedgerow.corpus import mirror, text, tree
 from hedgerow.corpus.formats.tars import Member, Tar, first_names
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
@@ -156,7 +156,10 @@ class Finder(Locator):
         file = self(written)
         if type(file) is not str or type(written) is not str or not self._options.audio:
             return file
-        if (self._has_audio(file.rpartition("/")[0]) and is_audio_file(file)) or os.path.exists(file):
+        folder, is_audio = file.rpartition("/")[0], is_audio_file(file)
+        if (is_audio and self._has_audio(folder)) or tree.exists(file) is not False:
+            return file
+        if is_audio and (place := mirror.of(folder)) and place[0].has_seen_audio(f"{place[1]}/"):
             return file
         found = self.named(os.path.normpath(written))
         if not found and sample and tree.stem(sample) != tree.stem(written):

@@ -28,13 +28,16 @@ def is_manifest(lines: list[str]) -> bool:
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     options = reading.options
-    root = "" if options.audio_root and not options.strip_path else text.head(path, options, 1)[0].strip()
+    first = text.head(path, options, 1)[0]
+    has_root = not _ENTRY.fullmatch(first)  # An empty one is a blank line.
+    root = first.strip() if has_root and (options.strip_path or not options.audio_root) else ""
     locate = Locator(working_folders(path), options)
     beside = {name: tree.named(path.parent, path.stem + suffix) for suffix, name in LABELS.items()}
     labels = {name: file for name, file in beside.items() if file.is_file()}
     reading.used.extend(labels.values())
     entries = text.lines(path, options)
-    next(entries)
+    if has_root:
+        next(entries)
     columns = [text.lines(file, options, blank=True) for file in labels.values()]
     lines: Iterator[tuple[Any, ...]] = zip_longest(entries, *columns)
     for item, *said in lines:

@@ -5,10 +5,11 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text
+from hedgerow.corpus import text, tree
 from hedgerow.corpus.formats.jsonl import first_keys, rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
@@ -28,6 +29,7 @@ from hedgerow.corpus.model import (
     Unreadable,
     take_id,
 )
+from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.times import as_seconds, start_column
 
@@ -48,7 +50,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         if not written or not (is_files or isinstance(written, str)):
             raise BadRow("it has no audio_filepath")
         record["audio_filepath"] = sample = ",".join(written) if is_files else str(written)
-        tarred = "shard_id" in record and shards.exist
+        tarred = "shard_id" in record and shards.tars
         recording = shards.find(str(record["shard_id"]), sample) if tarred else locate(written)
         audio: Audio = recording
         for name in ("offset", "duration"):
@@ -80,6 +82,8 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
 
 
 def _read_text(file: Recording, reading: Reading) -> str:
+    if isinstance(file, str) and reading.owns(file):
+        tree.fetch(file)
     if not isinstance(file, str) or not os.path.isfile(file):
         raise BadRow("its text_filepath is not a file that exists")
     if not reading.owns(file):
@@ -90,24 +94,30 @@ def _read_text(file: Recording, reading: Reading) -> str:
         raise BadRow(f"its text_filepath cannot be read: {error}") from None
 
 
+def _member(tar: Path, name: str) -> str:
+    return ascii(f"{tar}/{name}")
+
+
 class _Shards:
     """The tars of a tarred set, which are beside the manifest or one folder up."""
 
     def __init__(self, manifest: Path, reading: Reading, members: Lookup) -> None:
-        root, here = reading.options.audio_root, manifest.absolute().parent
-        self._tars: dict[str, list[Path]] = {}
-        for folder in [Path(root)] if root else [here, here.parent]:
-            for tar in [] if self._tars else folder.glob("*.tar"):
-                if number := re.search(r"\d+$", tar.stem):
-                    self._tars.setdefault(str(int(number[0])), []).append(tar)
-        self._members = members
+        self._manifest, self._reading, self._members = manifest, reading, members
         self._indexed: dict[str, Problem | None] = {}  # each shard's damage
         self._named: set[str] = set()
-        self._reading = reading
-        self.exist = bool(self._tars)
+
+    @cached_property
+    def tars(self) -> dict[str, list[Path]]:
+        root, here = self._reading.options.audio_root, self._manifest.absolute().parent
+        found: dict[str, list[Path]] = {}
+        for folder in [Path(root)] if root else [here, here.parent]:
+            for name in [] if found else tree.names_in(folder):
+                if number := re.search(r"(\d+)\.tar$", name):
+                    found.setdefault(str(int(number[1])), []).append(folder / name)
+        return found
 
     def find(self, shard: str, written: str) -> Recording:
-        tars = self._tars.get(shard, [])
+        tars = self.tars.get(shard, [])
         if shard not in self._named:
             self._named.add(shard)
             self._reading.used.extend(tars)
@@ -118,15 +128,24 @@ class _Shards:
         stem, suffix = os.path.splitext(_SLICE_SUFFIX.sub("", written))
         for name in (written, stem + suffix, re.sub("[/.]", "_", stem) + suffix):
             if place := self._members.get(f"{shard}/{name}"):
+                self._reading.tarred.put(_member(tars[0], name), None)
+                if place is True:
+                    return Unreadable(f"{tars[0]} holds {name} twice")
                 return Span(str(tars[0]), *place)
         return Unreadable(str(self._indexed[shard] or f"its audio is not in {tars[0]}"))
 
     def _index(self, shard: str, path: Path) -> Problem | None:
-        last = None
+        last, is_named = None, self._reading.in_folder and self._reading.owns(str(path))
         with Tar(path) as tar:
             for member in tar.members():
                 if member.size >= 0 and not tar.compressed:
-                    self._members.add(last := f"{shard}/{member.name}", member[1:])
+                    if not self._members.add(last := f"{shard}/{member.name}", member[1:]):
+                        self._members.put(last, True)
+                    is_clip = is_audio_file(member.name) and tree.stem(member.name)[:1] != "."
+                    if is_clip and is_named:
+                        self._reading.tarred.add(
+                            _member(path, member.name), os.fsencode(f"{path}/{member.name}")
+                        )
         if tar.damage and last:
             self._members.put(last, None)
         return tar.damage

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import json
+import operator
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -57,9 +59,11 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             kind = schema.field(roles.audio).type
             names[place : place + 1] = [f"{roles.audio}.{name}" for name in _beside_bytes(kind)]
             names = names or [str(roles.audio)]  # there is nothing else to count its rows by
-        labels = _class_labels(schema)
+        features = _features(schema)
         for lines, batch in _batches(file, path, names):
-            columns = {name: _plain(batch[name], labels.get(name)) for name in batch.schema.names}
+            columns = {
+                name: _plain(_with_names(batch[name], features.get(name))) for name in batch.schema.names
+            }
             columns |= {
                 name: pa.array(each[lines.start - 1 : lines.stop - 1]) for name, each in ranges.items()
             }
@@ -165,7 +169,7 @@ def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator
                 f"{path}: its column 'text' was edited, and the branch's own 'text' is in "
                 f"{stamp.written('text')!r}; drop or rename one of the two"
             )
-        columns |= {name: _plain(batch[name], None) for name in added}
+        columns |= {name: _plain(batch[name]) for name in added}
         payloads: list[Any] = [audio and Unreadable("it was not read")] * len(batch)
         if wanted:
             data = batch[audio] if audio == "payload" else pc.struct_field(batch[audio], "bytes")
@@ -192,7 +196,7 @@ def _as_exported(column: pa.Array, kind: pa.DataType) -> pa.Array:
         cells = to_json(found)
         if repr(to_json(restored := from_json(cells, wanted))) == repr(cells):
             return restored if wanted == kind else restored.view(kind)
-    return _plain(column, None)
+    return _plain(column)
 
 
 def _has_no_other_extension(found: pa.DataType, kind: pa.DataType) -> bool:
@@ -251,22 +255,47 @@ def _embedded_audio(schema: pa.Schema, roles: Roles, reading: Reading) -> bool:
 def _features(schema: pa.Schema) -> dict[str, dict[str, Any]]:
     try:
         features = json.loads(schema.metadata[b"huggingface"])["info"]["features"]
-        return {name: feature for name, feature in features.items() if isinstance(feature, dict)}
+        return {name: _as_feature(feature) for name, feature in features.items()}
     except (TypeError, KeyError, ValueError, AttributeError):
         return {}
 
 
-def _class_labels(schema: pa.Schema) -> dict[str, list[str]]:
-    return {
-        name: list(map(str, feature["names"]))
-        for name, feature in _features(schema).items()
-        if feature.get("_type") == "ClassLabel" and isinstance(feature.get("names"), list)
-    }
+def _as_feature(written: Any) -> dict[str, Any]:
+    """Older files write the feature of a list as a list."""
+    if isinstance(written, list) and written:
+        return {"feature": written[0]}
+    return written if isinstance(written, dict) else {}
 
 
-def _plain(column: pa.Array, labels: list[str] | None) -> pa.Array:
-    if labels is not None and pa.types.is_integer(column.type):  # -1 is "no label"
-        return pa.array(labels, pa.string()).take(pc.if_else(pc.less(column, 0), None, column))
+def _with_names(column: pa.Array, feature: Any) -> pa.Array:
+    """Turns class labels into their names, at any depth. A column that has none is returned itself."""
+    kind, feature = column.type, _as_feature(feature)
+    if pa.types.is_integer(kind):
+        if feature.get("_type") != "ClassLabel" or not isinstance(feature.get("names"), list):
+            return column
+        names = pa.array(list(map(str, feature["names"])), pa.string())
+        return names.take(pc.if_else(pc.less(column, 0), None, column))  # -1 is "no label"
+    if pa.types.is_struct(kind):
+        if feature.get("_type") == "Sequence" and isinstance(feature.get("feature"), dict):
+            feature = {
+                name: [each] for name, each in feature["feature"].items()
+            }  # stored as an object of lists
+        fields = column.flatten()
+        named = list(map(_with_names, fields, map(feature.get, kind.names)))
+        if all(map(operator.is_, fields, named)):
+            return column
+        return pa.StructArray.from_arrays(named, kind.names, mask=column.is_null())
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind) or pa.types.is_fixed_size_list(kind):
+        items = column.flatten()
+        if (labels := _with_names(items, feature.get("feature"))) is not items:
+            ends = pa.array(
+                accumulate(pc.list_value_length(column).fill_null(0).to_pylist(), initial=0), pa.int32()
+            )
+            return pa.ListArray.from_arrays(ends, labels, mask=column.is_null())
+    return column
+
+
+def _plain(column: pa.Array) -> pa.Array:
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
     return column.cast(pa.string()) if column.type in (pa.large_string(), pa.string_view()) else column
@@ -281,7 +310,7 @@ def _chunk(
         data = kept.pop(roles.audio, pa.nulls(len(lines)))
         columns[roles.audio] = pa.nulls(len(lines))
         for name in _beside_bytes(data.type):
-            field = _plain(pc.struct_field(data, [name]), None)
+            field = _plain(pc.struct_field(data, [name]))
             if name == "path":
                 field = columns[roles.audio] = field.cast(pa.string())
             kept[free_name(f"{roles.audio}_{name}", kept.keys() | columns.keys())] = field

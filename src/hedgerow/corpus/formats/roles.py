@@ -109,7 +109,8 @@ def _is_beside(value: Any, path: Path) -> bool:
     is_text = isinstance(value, str) and value.lower().endswith(
         (".txt", ".lab", ".json", ".mid", ".textgrid")
     )
-    return isinstance(value, str) and not is_text and os.path.isfile(os.path.join(path.parent, value))
+    file = os.path.join(path.parent, value) if isinstance(value, str) and not is_text else ""
+    return bool(tree.exists(file)) and not os.path.isdir(file)
 
 
 def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:

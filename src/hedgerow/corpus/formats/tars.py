@@ -14,7 +14,7 @@ from itertools import islice
 from pathlib import Path
 from typing import IO, NamedTuple, Self
 
-from hedgerow.corpus import mirror
+from hedgerow.corpus import mirror, tree, versions
 from hedgerow.corpus.model import BadRow, Problem, Reading, Recording, Span
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.packing import refuse_packed
@@ -69,10 +69,15 @@ def first_names(path: str | Path) -> list[str]:
     """Of a tar's first files, or none if it is no tar or cannot be read."""
     if not str(path).lower().endswith(TARS) or not os.path.isfile(path):
         return []
-    try:
+
+    def read() -> list[str]:
         with tarfile.open(path, "r|*", tarinfo=_Header) as tar:
             names = (member.name for member in islice(tar, 200) if not member.isdir())
             return list(islice((name for name in names if os.path.basename(name)[:1] != "."), 20))
+
+    try:
+        tree.fetch(path)
+        return versions.patiently(path, read)
     except (OSError, EOFError, zlib.error, *_DAMAGE):
         return []
 
@@ -110,6 +115,8 @@ class Tar:
         self.path = path
         self.damage: Problem | None = None  # known once `members` is exhausted
         self.comment: str | None = None  # known once `members` has begun
+        tree.fetch(path)
+        versions.stat(path)  # Its members' places hold only for this version.
         self._file: IO[bytes] = path.open("rb")
         self.compressed = os.pread(self._file.fileno(), 2, 0) == b"\x1f\x8b"
         if self.compressed:
@@ -143,14 +150,15 @@ class Tar:
             rest = os.pread(self._file.fileno(), _END_BYTES + tarfile.RECORDSIZE, tar.offset)
         except _DAMAGE:
             rest = b""
+        versions.stat(self.path)
         if cause := _bad_ending(rest, tar.offset):
             self.damage = Problem(str(self.path), 0, cause)
 
     def read(self, member: Member) -> bytes:
         if not 0 <= member.size <= MAX_PAYLOAD_BYTES:
             raise BadRow(f"{member.name} is {'not a regular file' if member.size < 0 else 'over 1 GiB'}")
-        if is_audio_file(member.name) and (url := mirror.remote(str(self.path))):
-            data = mirror.read(url, member.offset, member.size)
+        if is_audio_file(member.name) and mirror.remote(self.path):
+            data = mirror.read(str(self.path), member.offset, member.size)
         else:
             data = os.pread(self._file.fileno(), member.size, member.offset)
         if len(data) < member.size:

@@ -1,0 +1,88 @@
+"""Temporary files of recordings that were fetched or decoded, so that all their parts share one copy."""
+
+from __future__ import annotations
+
+import shutil
+import tempfile
+import threading
+import weakref
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from pathlib import Path
+
+RECENT_FILES, RECENT_BYTES = 64, 1 << 30
+_WORTH_KEEPING_BYTES = 4 << 20
+
+
+class Copy:
+    """Its file goes with the last reference to it."""
+
+    def __init__(self) -> None:
+        self.lock, self.path, self.size = threading.Lock(), "", 0
+
+    def fill(self, blocks: Iterable[bytes]) -> None:
+        descriptor, path = tempfile.mkstemp(prefix="hedgerow-")
+        weakref.finalize(self, Path(path).unlink, missing_ok=True)
+        with open(descriptor, "wb") as file:
+            self.size = sum(map(file.write, blocks))
+        self.path = path
+
+
+class Shelf:
+    """The parts of one recording are usually neighbours, so it keeps only the latest copies.
+
+    One that has to be made twice shows a shuffled manifest. It stays, while half of TMPDIR's room is left.
+    """
+
+    def __init__(self, recent_files: int, keeps: bool) -> None:
+        self._lock, self._most, self._keeps = threading.Lock(), recent_files, keeps
+        self._recent: dict[Hashable, Copy] = {}
+        self._kept: dict[Hashable, Copy] = {}
+        self._kept_bytes, self._dropped = 0, set[int]()
+
+    def get(self, key: Hashable, make: Callable[[], Iterable[bytes]]) -> Copy:
+        with self._lock:
+            if not (copy := self._kept.get(key)):
+                copy = self._recent[key] = self._recent.pop(key, Copy())
+        with copy.lock:
+            if not copy.path:
+                copy.fill(make())
+                self._tidy(key, copy)
+        return copy
+
+    def _tidy(self, key: Hashable, new: Copy) -> None:
+        with self._lock:
+            if (
+                hash(key) in self._dropped
+                and self._kept_bytes + RECENT_BYTES < shutil.disk_usage(new.path).free
+            ):
+                self._kept[key], self._kept_bytes = new, self._kept_bytes + new.size
+            recent = self._recent
+            while len(recent) > self._most or (
+                len(recent) > 4 and sum(each.size for each in recent.values()) > RECENT_BYTES
+            ):
+                if recent.pop(oldest := next(iter(recent))).size > _WORTH_KEEPING_BYTES and self._keeps:
+                    self._dropped.add(hash(oldest))
+
+    def clear(self) -> None:
+        self._recent, self._kept = {}, {}
+
+
+_outside_imports = Shelf(1, keeps=False)
+_current: ContextVar[Shelf] = ContextVar("shelf", default=_outside_imports)
+
+
+@contextmanager
+def keeping() -> Iterator[None]:
+    """For one import. Its threads need a copy of this context."""
+    before = _current.set(own := Shelf(RECENT_FILES, keeps=True))
+    try:
+        yield
+    finally:
+        _current.reset(before)
+        own.clear()
+
+
+def get(key: Hashable, make: Callable[[], Iterable[bytes]]) -> Copy:
+    return _current.get().get(key, make)

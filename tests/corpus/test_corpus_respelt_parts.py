@@ -1,0 +1,52 @@
+"""A part is known by its recording and its samples, however its times are written."""
+
+from itertools import permutations
+
+import pytest
+from corpora import Lab, wav
+
+from hedgerow import InvalidInput
+
+UNITS = {"": 1.0, "_ms": 1000, "_sample": 8000}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    return Lab(tmp_path)
+
+
+def table(unit, *parts):
+    lines = (f"r.wav,{start * UNITS[unit]},{end * UNITS[unit]}\n" for start, end in parts)
+    return {"t.csv": f"path,start{unit},end{unit}\n" + "".join(lines), "r.wav": wav(0, 4)}
+
+
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize(("first", "second"), list(permutations(UNITS, 2)))
+def test_another_unit_adds_nothing_but_new_parts(lab, first, second, whole):
+    parts = (0, 0.5), (0.5, 1), (1.5, 2.5)
+    *kept, gone = sorted(
+        lab.load(table(first, *parts), whole_recordings=whole), key=lambda id: float(id[6:].split("+")[0])
+    )
+    lab.store.branch("main").remove([gone])
+    rows = lab.load(table(second, *parts, (3, 3.5)), whole_recordings=whole)
+    assert rows.keys() == {*kept, f"r.wav@{3.0 * UNITS[second]}+{0.5 * UNITS[second]}"}
+    assert "stays out" in lab.complaints()
+
+
+def test_times_that_were_rounded_to_ms_are_the_same_part(lab):
+    exact, rounded = table("_sample", (1.000375, 2.000375)), table("_ms", (1, 2))
+    [id] = lab.load(exact)
+    with pytest.raises(InvalidInput, match="may be the clip"):
+        lab.load(
+            {"t.csv": "path,start_ms,end_ms,start_sample\nr.wav,1000,2000,1\n"},
+            time_columns=["start_ms", "end_ms"],
+        )
+    lab.store.branch("main").remove([id])
+    assert lab.load(rounded) == {}
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_number_that_fits_another_unit_by_chance_is_another_part(lab, whole):
+    lab.load(table("", (1, 1.5), (2, 2.5)), whole_recordings=whole)
+    lab.store.branch("main").remove(["r.wav@2.0+0.5"])
+    assert len(lab.load(table("", (0.001, 0.501), (0.002, 0.502)), whole_recordings=whole)) == 3
