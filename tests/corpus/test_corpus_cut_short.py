@@ -5,41 +5,23 @@ import struct
 import numpy as np
 import pytest
 from corpora import RATE, encode, jsonl, parquet, tar
+from recordings import heard, made
 
 from hedgerow.corpus import sound
 
 NOISE = np.random.default_rng(0).uniform(-0.3, 0.3, 3 * RATE)
 
 
-def box(name, body):
-    return struct.pack(">I4s", 8 + len(body), name) + body
-
-
-def element(name, body, is_open=False):
-    return bytes.fromhex(name) + (b"\xff" if is_open else (0x4000 | len(body)).to_bytes(2)) + body
-
-
-def webm(is_live):
-    blocks = (element("a3", b"\x81" + struct.pack(">hB", at, 0) + bytes(40)) for at in range(0, 1000, 20))
-    blocks = b"".join(blocks)
-    clusters = (
-        element("1f43b675", element("e7", at.to_bytes(2)) + blocks, is_live) for at in (0, 1000, 2000)
-    )
-    info = element("1549a966", b"" if is_live else element("4489", struct.pack(">d", 3000)))
-    return element("1a45dfa3", b"") + element("18538067", info + b"".join(clusters), is_live)
-
-
-MOVIE = box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 3000)))
 KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64", "W64", "OGG", "OGG OPUS")
-AAC = bytes.fromhex("fff16040015ffc000000") * 47
+AAC = made("adts", "aac", 2.944, 16_000)
 CLIPS = {kind: encode(NOISE, *kind.split()) for kind in KINDS} | {
-    "M4A": box(b"ftyp", b"M4A ") + MOVIE + box(b"mdat", bytes(3000)),
+    "M4A": made("mp4", "aac"),
     "AAC": AAC,
     "tagged AAC": b"ID3\4\0\0\0\0\0\x10" + bytes(16) + AAC,
     "AMR": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
     "wide AMR": b"#!AMR-WB\n" + (b"\x04" + bytes(17)) * 150,
-    "WebM": webm(is_live=False),
-    "live WebM": webm(is_live=True),
+    "WebM": made("webm", "libopus"),
+    "live WebM": made("webm", "libopus", live="1"),
 }
 CORPORA = {
     "folder": lambda data: {"a.wav": data},
@@ -104,17 +86,12 @@ def test_damaged_headers_raise_nothing(kind):
 
 
 def test_the_other_kinds_of_audio_are_measured(lab):
-    track = box(b"trak", box(b"mdia", box(b"mdhd", struct.pack(">12xII", 8000, 0))))
-    runs = struct.pack(">II", 0, 8), struct.pack(">IIII", 0x100, 2, 7000, 9000)
-    fragments = (box(b"tfhd", struct.pack(">III", 8, 1, 1000)) + box(b"trun", run) for run in runs)
-    movie = box(b"ftyp", b"dash") + box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 0)) + track)
-    properties = bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365") + struct.pack("<48xQ8xQ", 61 * 10**6, 3100)
     files = {
-        "a.m4a": movie + b"".join(box(b"moof", box(b"traf", each)) for each in fragments),
-        "a.aac": bytes.fromhex("fff16c40015ffc000000") * 24,
+        "a.m4a": made("mp4", "aac", 2.944, movflags="empty_moov", frag_duration="1000000"),
+        "a.aac": made("adts", "aac", 2.944),  # The encoder adds a frame of 1,024 samples.
         "a.amr": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
-        "a.wma": bytes.fromhex("3026b275") + bytes(26) + properties,
+        "a.wma": made("asf", "wmav2"),
     }
-    files["short.wma"] = files["a.wma"][:70] + struct.pack("<Q", 9000) + files["a.wma"][78:]
+    files["short.wma"] = files["a.wma"][:-500]
     seconds = [row["import/duration"] for row in lab.load(files).values()]
-    assert seconds == pytest.approx([3.072, 3, 3, 3])
+    assert seconds == pytest.approx([3.072, 3, 3.072, len(heard(files["a.wma"])[0]) / RATE])

@@ -1,10 +1,12 @@
-"""Rows, members and labels that were once dropped or misplaced with no report."""
+"""Rows, members, labels and numbers that were once dropped, misread or refused for no cause."""
 
 import json
 
 import pyarrow as pa
 import pytest
 from corpora import jsonl, parquet, tar, wav
+
+from hedgerow import InvalidInput
 
 LABEL = {"_type": "ClassLabel", "names": ["dog", "rain"]}
 LINE = {"audio_filepath": "a.wav", "duration": 0.1, "text": "hi", "shard_id": 0}
@@ -63,3 +65,34 @@ def test_a_part_past_the_end_of_a_whole_recording_is_reported(lab):
     whole = lab.complaints()
     lab.load({}, into="cut")
     assert whole == lab.complaints() and lab.report.left_out == 3
+
+
+@pytest.mark.parametrize("cell", ['"he said ""no"""', '"two\nlines"'])
+@pytest.mark.parametrize("last", ['z\t"he said ""n', 'y\t"a\nb"\nz\n'])
+def test_one_torn_line_does_not_turn_a_writers_quotes_into_text(lab, cell, last):
+    with pytest.raises(InvalidInput, match="--quoting or --no-quoting"):
+        lab.load({"t.tsv": f"id\ttext\na\t{cell}\n{last}"})
+    assert lab.load({}, quoting=True)["a"]["text"][0] != '"' and lab.report.left_out == 1
+
+
+def test_nor_does_a_bare_quote_before_them(lab):
+    with pytest.raises(InvalidInput, match="--quoting or --no-quoting"):
+        lab.load({"t.tsv": 'id\ttext\na\ta 5" disk\nb\t"he said ""no"""\n'})
+
+
+@pytest.mark.parametrize(
+    ("kind", "fitting", "too_large"),
+    [
+        (pa.float32(), 0.5, 1e300),
+        (pa.int8(), 5, 500),
+        (pa.list_(pa.float32()), [0.5], [1e300]),
+        (pa.list_(pa.float32(), 1), [0.5], [1e300]),
+        (pa.struct({"n": pa.uint16()}), {"n": 5}, {"n": -1}),
+    ],
+)
+def test_json_numbers_take_the_width_of_the_branchs_column(lab, kind, fitting, too_large):
+    lab.store.create_branch("main").import_rows({"id": ["a"], "x": pa.array([fitting], kind)})
+    with pytest.raises(InvalidInput, match=r"t\.jsonl:1: column 'x' is not"):
+        lab.load({"t.jsonl": jsonl({"id": "b", "x": too_large})})
+    assert lab.load({"t.jsonl": jsonl({"id": "b", "x": fitting})})["b"] == {"x": fitting}
+    assert lab.store.snapshot("main").schema.field("x").type == kind

@@ -35,7 +35,7 @@ static uint64_t big(Bytes at, int count) {
 static Length mp3(Bytes data, int64_t size);
 
 static Length wav(Bytes data, int64_t size) {
-    int64_t rate = 0, frame_bytes = 0;
+    int64_t rate = 0, frame_bytes = 0, packed_bytes = 0;
     int holds_mp3 = 0;
     for (int64_t at = 12; at + 8 <= size;) {
         int64_t stated = (int64_t)little(data + at + 4, 4), left = size - at - 8;
@@ -46,14 +46,17 @@ static Length wav(Bytes data, int64_t size) {
             holds_mp3 = tag == 0x55;
             int is_fixed = tag == 1 || tag == 3 || tag == 6 || tag == 7; /* the size of its frames */
             rate = (int64_t)little(body + 4, 4);
-            frame_bytes = is_fixed * (int64_t)(little(body + 2, 2) * ((little(body + 14, 2) + 7) / 8));
+            int64_t channels = (int64_t)little(body + 2, 2), width = ((int64_t)little(body + 14, 2) + 7) / 8;
+            frame_bytes = packed_bytes = is_fixed * channels * width;
+            /* 24 bits may take four bytes. Decoders take any other stated size of a frame for a slip. */
+            if (width == 3 && (int64_t)little(body + 12, 2) == 4 * channels) frame_bytes = is_fixed * channels * 4;
         } else if (!memcmp(data + at, "data", 4)) {
             int is_short = stated > left && stated < PLACEHOLDER_BYTES;
             int unfinished = !stated && (int64_t)little(data + 4, 4) + 8 != size; /* no size was filled in */
             if (stated > left) stated = left;
             Length length = UNKNOWN;
             if (holds_mp3) length.held = mp3(body, stated ? stated : left).held;
-            if (frame_bytes) length = in_seconds((unfinished ? left : stated) / frame_bytes, stated / frame_bytes, rate);
+            if (frame_bytes) length = in_seconds((unfinished ? left : stated) / frame_bytes, stated / packed_bytes, rate);
             return cut_short_if(is_short, length);
         }
         at += 8 + stated + stated % 2;

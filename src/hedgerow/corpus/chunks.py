@@ -123,7 +123,15 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
         names.append(name)
         columns.append(column)
     audio, defaults = [row.audio for row in rows], [row.defaults for row in rows]
-    chunk = Chunk(pa.table(columns, names), audio, file, lines, untyped, defaults=defaults * any(defaults))
+    chunk = Chunk(
+        pa.table(columns, names),
+        audio,
+        file,
+        lines,
+        untyped,
+        inferred=True,
+        defaults=defaults * any(defaults),
+    )
     if reading.corrected and any(row.said for row in rows):
         chunk = replace(chunk, said=[row.said for row in rows])
     if reading.corrected and min(map(len, records)) < len(written):

@@ -1,11 +1,9 @@
-"""What the headers of the rarer kinds of audio say. `_lengths.c` reads those of WAV, FLAC, Ogg and MP3."""
+"""Whether a file of the rarer kinds is cut short, which no decoder says. `_lengths.c` knows WAV, FLAC, Ogg and MP3."""
 
 from __future__ import annotations
 
 import re
-import struct
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import islice
 
 # A writer on a pipe cannot go back to fill in a size, and leaves one of about 2 GiB or more.
@@ -17,13 +15,18 @@ _WEBM = b"\x1a\x45\xdf\xa3"
 _AAC, _AMR = b"\xff[\xf0\xf1\xf8\xf9]", b"#!AMR(-WB)?\n"
 _TAG = re.compile(b"TAG|APETAGEX")
 _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
-_SCALE, _DURATION, _TIMESTAMP, _BLOCKS = 0x2AD7B1, 0x4489, 0xE7, (0xA1, 0xA3)
+_BLOCKS = 0xA1, 0xA3
 
 
 def is_cut_short(data: memoryview) -> bool:
     """Whether the file ends before the size that it states for its audio, or for its last frame."""
     data = _untagged(data)
     return any(len(data) < start + size for start, size in _stated(data) if size < PLACEHOLDER_BYTES)
+
+
+def amr_seconds(data: memoryview) -> float:
+    """0 for any other kind. FFmpeg decodes a tag or padding after the last frame as more frames."""
+    return sum(1 for _ in _amr_frames(data)) / 50 if re.match(_AMR, data := _untagged(data)) else 0
 
 
 def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
@@ -49,7 +52,7 @@ def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
         is_broadcast = int.from_bytes(data[at + 88 : at + 89]) & 1
         yield 0, 0 if is_broadcast else int.from_bytes(data[at + 40 : at + 48], "little")
     elif magic == _WEBM:
-        yield from ((at, size) for name, at, size in _elements(data) if name in (_SEGMENT, *_BLOCKS))
+        yield from ((at, size) for name, at, size in _elements(data) if name in (_SEGMENT, _GROUP, *_BLOCKS))
     elif bytes(data[4:8]) == b"ftyp":
         yield from ((at, size) for name, at, size in _boxes(data) if name in (b"mdat", b"moov"))
     elif re.match(_AAC, data):
@@ -65,16 +68,6 @@ def _untagged(data: memoryview) -> memoryview:
     return data[(20 if data[5] & 16 else 10) + (data[6] << 21 | data[7] << 14 | data[8] << 7 | data[9]) :]
 
 
-def seconds_of(data: memoryview) -> float | None:
-    """The length of the kinds that libsndfile does not open."""
-    data = _untagged(data)
-    for magic, measure in _MEASURES.items():
-        if re.match(magic, data, re.S):
-            with suppress(struct.error, LookupError, ZeroDivisionError):
-                return seconds if 0 < (seconds := measure(data)) < 1e9 else None
-    return None
-
-
 def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[tuple[bytes, int, int]]:
     while (body := at + 4 + width) <= len(data):
         size = int.from_bytes(data[at + 4 : body])
@@ -83,7 +76,7 @@ def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[t
 
 
 def _boxes(data: memoryview) -> Iterator[tuple[bytes, int, int]]:
-    """The name, start and size of each body in an MP4 file, down to its tracks' headers (ISO 14496-12, 4.2)."""
+    """The name, start and size of each body in an MP4 file (ISO 14496-12, 4.2)."""
     at = 0
     while at + 8 <= len(data):
         name, size, header = bytes(data[at + 4 : at + 8]), int.from_bytes(data[at : at + 4]), 8
@@ -92,37 +85,7 @@ def _boxes(data: memoryview) -> Iterator[tuple[bytes, int, int]]:
         if size < header:  # It runs to the end.
             return
         yield name, at + header, size - header
-        at += (
-            header
-            if name in (b"moov", b"trak", b"mdia", b"minf", b"stbl", b"mvex", b"moof", b"traf")
-            else size
-        )
-
-
-def _mp4_seconds(data: memoryview) -> float:
-    """The stated total, or in a file of fragments that of their samples (ISO 14496-12, 8.2.2, 8.4.2 and 8.8)."""
-    headers, own, ticks, usual = {}, 0, 0, 0
-    for name, at, size in _boxes(data):
-        flags = int.from_bytes(data[at + 1 : at + 4])
-        if name in (b"mvhd", b"mdhd"):
-            headers[name] = struct.unpack_from(">20xIQ" if data[at] else ">12xII", data, at)
-        elif name == b"stts":  # the samples that come before any fragment
-            runs = struct.iter_unpack(">II", data[at + 8 : at + size])
-            own = sum(count * each for count, each in runs)
-        elif name == b"trex":
-            (usual,) = struct.unpack_from(">12xI", data, at)
-        elif name == b"tfhd" and flags & 8:
-            (usual,) = struct.unpack_from(">I", data, at + 8 + 8 * (flags & 1) + 2 * (flags & 2))
-        elif name == b"trun" and flags & 0x100:
-            first, step = at + 8 + 4 * (flags & 5).bit_count(), 4 * (flags & 0xF00).bit_count()
-            ticks += sum(
-                int.from_bytes(data[each : each + 4])
-                for each in range(first, min(at + size, len(data)), step)
-            )
-        elif name == b"trun":
-            ticks += usual * int.from_bytes(data[at + 4 : at + 8])
-    scale, total = headers[b"mvhd"]
-    return float((own + ticks) / headers[b"mdhd"][0] if ticks else total / scale)
+        at += size
 
 
 def _elements(data: memoryview) -> Iterator[tuple[int, int, int]]:
@@ -136,24 +99,6 @@ def _elements(data: memoryview) -> Iterator[tuple[int, int, int]]:
         at += 0 if name in (_SEGMENT, _INFO, _CLUSTER, _GROUP) else size
 
 
-def _webm_seconds(data: memoryview) -> float:
-    """A browser's recording states no total, so its last block is taken to be as long as the one before."""
-    scale, stated, cluster, last, before = 10**6, 0.0, 0, 0, 0
-    for name, at, size in _elements(data):
-        body = data[at : at + size]
-        if name == _SCALE:
-            scale = int.from_bytes(body[:8])
-        elif name == _DURATION:
-            (stated,) = struct.unpack(">f" if size == 4 else ">d", body)
-        elif name == _CLUSTER and stated:
-            break
-        elif name == _TIMESTAMP:
-            cluster = int.from_bytes(body[:8])
-        elif name in _BLOCKS:
-            before, last = last, cluster + struct.unpack_from(">h", body, 9 - body[0].bit_length())[0]
-    return (stated or 2 * last - before) * scale / 1e9
-
-
 def _unpadded_size(data: memoryview) -> int:
     """No frame starts beyond this, though one may end there."""
     return len(bytes(data).rstrip(b"\0\xff\r\n"))
@@ -165,12 +110,8 @@ def _aac_frames(data: memoryview) -> Iterator[tuple[int, int]]:
     while at < end and data[at] == 0xFF:
         yield at, (size := max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF))
         at += size
-
-
-def _aac_seconds(data: memoryview) -> float:
-    """Its frames hold blocks of 1,024 samples."""
-    rates = (96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350)
-    return 1024 * sum(1 + (data[at + 6] & 3) for at, _ in _aac_frames(data)) / rates[data[2] >> 2 & 15]
+        if bytes(data[at : at + 3]) == b"ID3":  # Each piece of a stream may have a tag.
+            at = len(data) - len(_untagged(data[at:]))
 
 
 def _amr_frames(data: memoryview) -> Iterator[tuple[int, int]]:
@@ -182,23 +123,3 @@ def _amr_frames(data: memoryview) -> Iterator[tuple[int, int]]:
         kind = data[at] >> 3 & 15
         yield at, (size := 1 + (sizes[kind] if kind < len(sizes) else 0))
         at += size
-
-
-def _amr_seconds(data: memoryview) -> float:
-    return sum(1 for _ in _amr_frames(data)) / 50
-
-
-def _wma_seconds(data: memoryview) -> float:
-    """The time to play, in ticks of 100 ns, less the preroll in ms, from the File Properties Object."""
-    at = bytes(data[: 1 << 20]).find(_WMA_PROPERTIES)
-    ticks, preroll = struct.unpack_from("<64xQ8xQ", data, at if at > 0 else len(data))
-    return float(ticks / 1e7 - preroll / 1e3)
-
-
-_MEASURES = {
-    b"....ftyp": _mp4_seconds,
-    _WEBM: _webm_seconds,
-    _AAC: _aac_seconds,
-    _AMR: _amr_seconds,
-    _WMA: _wma_seconds,
-}

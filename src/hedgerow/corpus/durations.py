@@ -58,4 +58,6 @@ def were_changed(rows: pa.Table, held: Held) -> bool:
     ours = dict(zip(rows["id"].to_pylist(), rows[DURATION_KEY].to_pylist(), strict=True))
     ours = {sample: seconds for sample, seconds in ours.items() if seconds is not None}
     theirs = held.look_up(ours, [DURATION_KEY])
-    return any(row.get(DURATION_KEY) != ours[sample] for sample, row in theirs.items())
+    pairs = ((row.get(DURATION_KEY), ours[sample]) for sample, row in theirs.items())
+    # A length that an earlier release took from a container's header may count the encoder's padding.
+    return not all(isinstance(held, float) and abs(held - new) <= sound.ROUNDING_S for held, new in pairs)

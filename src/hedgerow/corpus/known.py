@@ -7,12 +7,13 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
 import pyarrow as pa
 
 from hedgerow.corpus import text, tree
@@ -203,8 +204,7 @@ class KnownClips:
         ]
         readable = (twin for twin in twins if self._reading.options.audio and chunk.audio[twin.row])
         wanted = {twin.row for twin in readable if theirs[twin.id].get("payload")}
-        order = sorted(wanted)
-        payloads = {order[at]: each for at, each in digests(chunk.take(order), self._bounds).items()}
+        payloads = self._digests(chunk, wanted, {each.get("payload") for each in theirs.values()})
         for twin in twins:
             ours, other = rows[twin.row], theirs[twin.id]
             both = payloads.get(twin.row), other.get("payload")
@@ -216,6 +216,18 @@ class KnownClips:
             if twin.row in payloads or twin.row not in wanted:  # or else it will be left out
                 self._judge(chunk, twin, ours, other, is_equal, doubts)
         self._compare_removed(chunk, rows, removed)
+
+    def _digests(self, chunk: Chunk, rows: set[int], theirs: Container[object]) -> dict[int, bytes]:
+        """Of these rows' payloads. A part that an earlier release cut wrongly, to one of `theirs`, has that one."""
+        order = sorted(rows)
+        found = {order[at]: each for at, each in digests(chunk.take(order), self._bounds).items()}
+        parts: dict[int, Audio] = {
+            row: msgspec.structs.replace(audio, by_seek=True)
+            for row in found
+            if found[row] not in theirs and isinstance(audio := chunk.audio[row], Segment)
+        }
+        sought = digests(replace(chunk.take(order := [*parts]), audio=[*parts.values()]), self._bounds)
+        return found | {order[at]: each for at, each in sought.items() if each in theirs}
 
     def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin]) -> None:
         """A clip that was removed keeps its id too, and so stays out. Its payload shows it, or its path and times."""
@@ -238,8 +250,7 @@ class KnownClips:
             or _may_be_respelt(twin, rows[twin.row], before.get(twin.id, {}))
         ]
         theirs = self._held.removed_payloads({twin.id for twin in twins})
-        order = sorted({twin.row for twin in twins if theirs.get(twin.id)})
-        ours = {order[at]: each for at, each in digests(chunk.take(order), self._bounds).items()}
+        ours = self._digests(chunk, {twin.row for twin in twins if theirs.get(twin.id)}, set(theirs.values()))
         for twin in twins:
             is_same = twin.row in ours and ours[twin.row] == theirs.get(twin.id)
             is_respelt = twin.match == "part" and _TIMES.sub("@", twin.id) == _TIMES.sub("@", ids[twin.row])

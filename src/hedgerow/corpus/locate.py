@@ -74,15 +74,17 @@ class Locator:
         return Unreadable(f"its audio comes from a command, which only --run-commands runs: {text.strip()}")
 
     def _find_roots_with(self, folder: str) -> list[str]:
+        """Also those in which we may not look."""
         roots = self._roots_with(folder.partition("/")[0]) if "/" in folder else self._roots
-        return [
-            root for root in roots if not _leaves_bucket(root, folder) and tree.exists(f"{root}{folder}/")
-        ]
+        roots = [root for root in roots if not _leaves_bucket(root, folder)]
+        return [root for root in roots if tree.exists(f"{root}{folder}/") is not False]
 
     def _search(self, written: str) -> Recording:
         paths = [root + written for root in self._roots_with(written.rpartition("/")[0])]
         if len(paths) > 1:
-            paths = list({os.path.realpath(path) for path in paths if tree.exists(path)})
+            answers = {path: tree.exists(path) for path in paths}
+            paths = list({os.path.realpath(path) for path in paths if answers[path]})
+            paths = paths or [path for path, answer in answers.items() if answer is None][:1]
         if len(paths) > 1:
             return Unreadable(f"its audio could be {' or '.join(sorted(paths))}; choose with --audio-root")
         return paths[0] if paths else self._roots[0] + written

@@ -134,6 +134,7 @@ class Segment(msgspec.Struct, frozen=True):
     slack: float = 0.0  # a file within this of the duration is the part alone, wherever that starts
     in_columns: bool = True  # the row's `duration`, or else its `end`, says in seconds where it stops
     is_uncut: bool = False  # its payload is the whole recording
+    by_seek: bool = False  # as releases up to 0.7.0 cut it, rightly or not; only to recognise their rows
 
 
 class Head(msgspec.Struct, frozen=True, gc=False):
@@ -200,6 +201,7 @@ class Chunk:
     file: str
     lines: list[int]
     untyped: bool = False  # the cells are text whose type is still to be settled
+    inferred: bool = False  # its types come from its values, as in JSON, and no file states them
     guesses: Sequence[Guess | None] = ()  # for each row, or none at all
     places: frozenset[str] = (
         frozenset()

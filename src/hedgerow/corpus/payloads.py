@@ -192,7 +192,7 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
         return None
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
-        if (lengths > stated + sound.ROUNDING_S).any() or sound.unmeasured(payloads, lengths):
+        if doubtful or (lengths > stated + sound.ROUNDING_S).any():
             return None
     return payloads
 

@@ -40,6 +40,7 @@ _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
 _NOT_WORDS = re.compile(r"[+-]?\.?\d++([.,:/-]\d++)*+([eE][+-]?\d+|[T ]\d\d?:\d[\d:.+Z-]*)?|(?i:true|false)")
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
+_STRAYS_A_CELL = 4  # so many misplaced quotes outweigh one cell that only a CSV writer would make
 _FIRST_CHARS = 1 << 20
 _OBJECTS = re.compile(r"\[\s*\{")
 _AUDIO_FILE = re.compile(f'(?i)({"|".join(map(re.escape, AUDIO_SUFFIXES))})"')
@@ -366,32 +367,43 @@ def has_csv_quoting(path: Path, separator: str, options: Options) -> bool | None
     """Whether a CSV writer saved this file: every quote is where one would put it, and some were needed.
 
     None if only cells that some writers quote have them: DuckDB those with a `#`, and Excel those with a comma.
+    None too if many quotes are a writer's and some are not, as in a file that was torn or appended to.
     """
     with _open(path, options) as file:  # most files have none, which whole blocks show more quickly
         if not any('"' in block for block in iter(lambda: file.read(1 << 20), "")):
             return False
-    needed, usual, marks = False, set[bool](), "#," if separator == "\t" else "#"
+    needed, strays, usual, marks = 0, 0, set[bool](), "#," if separator == "\t" else "#"
     for line in _raw_lines(path, options):
         for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
-            if '"' not in cell:
-                continue
-            if not _QUOTED_CELL.fullmatch(cell):
-                return cell[0] == '"' and _is_even_only_quoted(path, separator, options)
-            inside = cell[1:-1]
-            needed = needed or not inside or '""' in inside
-            usual.add(inside != inside.strip() or any(mark in inside for mark in marks))
-    return needed or (None if usual == {True} else False)
+            if _QUOTED_CELL.fullmatch(cell):
+                inside = cell[1:-1]
+                needed += not inside or '""' in inside
+                usual.add(inside != inside.strip() or any(mark in inside for mark in marks))
+            elif '"' in cell:
+                verdict = not strays and cell[0] == '"' and _is_even_only_quoted(path, separator, options)
+                if verdict is not False:
+                    return verdict
+                strays += 1
+    if strays:
+        return None if _STRAYS_A_CELL * needed >= strays else False
+    return needed > 0 or (None if usual == {True} else False)
 
 
-def _is_even_only_quoted(path: Path, separator: str, options: Options) -> bool:
-    """As when a cell holds a separator or a line break."""
+def _is_even_only_quoted(path: Path, separator: str, options: Options) -> bool | None:
+    """As when a cell holds a separator or a line break. None if a few rows are uneven even so."""
     rows = csv.reader(_raw_lines(path, options), delimiter=separator, strict=True)
+    width = mended = uneven = 0
     try:
-        widths = {len(row) for row in rows if "".join(row).strip()}
+        for row in (row for row in rows if "".join(row).strip()):
+            width = width or len(row)
+            uneven += len(row) != width
+            mended += len(row) == width and any(separator in cell or "\n" in cell for cell in row)
     except csv.Error:
-        return False
+        uneven += 1
     lines = (line for line in _raw_lines(path, options) if line.strip())
-    return len(widths) == 1 and any(line.count(separator) + 1 not in widths for line in lines)
+    if uneven > mended or all(line.count(separator) + 1 == width for line in lines):
+        return False
+    return None if uneven else True
 
 
 def cells(path: Path, dialect: Dialect, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:

@@ -137,6 +137,7 @@ class _Seen:
     place: str = ""  # of a value that gave it its `kind`
     filled: str = ""  # the place of its first value
     nested: set[pa.DataType] = field(default_factory=set)  # the lists, objects and times widened to `kind`
+    is_stated: bool = False  # by a file, or by the user
 
 
 class Types:
@@ -152,6 +153,7 @@ class Types:
     def observe(self, chunk: Chunk) -> None:
         for name, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
             seen = self._seen.setdefault(name, _Seen(pa.null(), {}))
+            seen.is_stated |= not chunk.inferred or name in self._forced
             if name in chunk.partitions and name not in self._forced:
                 column = self._as_on_branch(chunk, name)
             if (
@@ -240,6 +242,8 @@ class Types:
                 and name not in {*self._forced, *self._existing, *self.exact}
             ):
                 kind = pa.float64()
+            if not seen.is_stated and name not in self.exact:
+                kind = _narrowed(kind, theirs)
             if _fits(kind, theirs):
                 kind = theirs
             elif values.unify(theirs, values.logical_type(kind)) is None:
@@ -314,6 +318,20 @@ def _are_blanks(parts: Iterable[pa.Array]) -> bool:
             return False
         found = found or blank.true_count > 0
     return found
+
+
+def _narrowed(ours: pa.DataType, theirs: pa.DataType) -> pa.DataType:
+    """A number in JSON has no width, so at any depth it takes the branch's."""
+    if any(test(ours) and test(theirs) for test in (pa.types.is_integer, pa.types.is_floating)):
+        return theirs
+    if pa.types.is_list(ours) and (pa.types.is_list(theirs) or pa.types.is_fixed_size_list(theirs)):
+        return pa.list_(_narrowed(ours.value_type, theirs.value_type))
+    if pa.types.is_struct(ours) and pa.types.is_struct(theirs):
+        kinds = {each.name: each.type for each in theirs}
+        return pa.struct(
+            [each.with_type(_narrowed(each.type, kinds.get(each.name, each.type))) for each in ours]
+        )
+    return ours
 
 
 def _fits(ours: pa.DataType, theirs: pa.DataType) -> bool:

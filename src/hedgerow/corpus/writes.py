@@ -52,7 +52,9 @@ _CAUSES = {  # of a refusal, by `replace`
     "restore it on the branch that the subset was made from, and make the subset again",
 }
 _WITHDRAWN = "its row was removed from the branch, so it stays out; --restore brings it back"
-_CHANGED = f"some values of {DURATION_KEY} were not recorded, since it was changed on the branch"
+_CHANGED = (
+    f"some values of {DURATION_KEY} were not recorded, since the branch has others, or they were detached"
+)
 
 
 class _Written(NamedTuple):
