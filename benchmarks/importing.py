@@ -1,6 +1,5 @@
 """Times imports of whole clips and of parts, in each codec: importing.py [MINUTES]. It needs the program ffmpeg."""
 
-import os
 import random
 import subprocess
 import sys
@@ -27,7 +26,8 @@ def corpora(folder: Path, suffix: str, seconds: int) -> dict[str, list[str]]:
     for name, length, copies in ("clip", CLIP_S, clips), ("long", seconds, range(RECORDINGS)):
         make(first := folder / f"{name}.{suffix}", length)
         for n in copies:
-            os.link(first, folder / f"{name}{n}.{suffix}")
+            tag = b"TAG%125d" % n  # so that no two are the same
+            (folder / f"{name}{n}.{suffix}").write_bytes(first.read_bytes() + tag)
     parts = [f"long{n}.{suffix},{at + 0.25},{at + 4.75}" for n in range(RECORDINGS) for at in starts]
     shuffled = random.Random(0).sample(parts, len(parts))
     return {"clips": [f"clip{n}.{suffix},," for n in clips], "parts": parts, "shuffled": shuffled}

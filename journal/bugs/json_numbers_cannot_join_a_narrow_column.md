@@ -9,4 +9,6 @@ The advice to use `--type` cannot work, since that gives only float64 and int64.
 
 **Cause.** `corpus/types.py`, `_fits`, compares JSON's inferred float64 or int64 with the branch's type, and not the values.
 
-**Open.** [The script](scripts/json_numbers_cannot_join_a_narrow_column.py) shows it.
+**Fix.** A number whose type no file states takes the branch's width, at any depth. One out of range stops the import before it writes.
+
+**Test.** `test_json_numbers_take_the_width_of_the_branchs_column`, in `tests/corpus/test_corpus_unreported.py`.

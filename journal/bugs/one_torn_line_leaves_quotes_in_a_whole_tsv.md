@@ -9,4 +9,6 @@ One appended line with a bare quote, such as `a 5" disk`, does the same. So does
 
 **Cause.** `text.has_csv_quoting` answers False at the first cell that is not well quoted, however many cells before it had doubled quotes. That should be a doubt, which stops the import.
 
-**Open.** [The script](scripts/one_torn_line_leaves_quotes_in_a_whole_tsv.py) shows it.
+**Fix.** It stops where a writer's cells are at least a quarter as many as the misplaced quotes, or where quoting mends as many rows as stay uneven.
+
+**Test.** `test_one_torn_line_does_not_turn_a_writers_quotes_into_text`, in `tests/corpus/test_corpus_unreported.py`.

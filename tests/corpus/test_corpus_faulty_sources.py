@@ -69,11 +69,11 @@ def failing(first, times, status, ending=""):
 
 
 def swapped(name, data):
-    """Another version, of the same size."""
+    """Another version, of the same size. Of two recordings that a manifest names, one stays."""
     if name.endswith(".tar"):
         with tarfile.open(fileobj=BytesIO(data)) as old:
             return tar(*((each.name, old.extractfile(each).read()) for each in reversed(old.getmembers())))
-    return data[:50] + data[:49:-1] if name.endswith((".wav", ".ark")) else data
+    return data[:50] + data[:49:-1] if name.endswith((".wav", ".ark")) and name != "s.wav" else data
 
 
 @pytest.mark.parametrize("case", CASES)

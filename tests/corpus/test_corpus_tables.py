@@ -252,8 +252,9 @@ def test_a_clips_name_is_its_id_but_a_count_or_a_speaker_is_not(lab, table, ids)
 def test_a_quoted_cell_in_a_file_of_tabs(lab, cell):
     table = f'id\ttext\na\t"{cell}"\nb\tplain\n'
     assert lab.load({"t.tsv": table}) == {"a": {"text": cell}, "b": {"text": "plain"}}
-    lab.load({"t.tsv": table + "c\n"}, into="ragged")
-    assert "--quoting" in lab.complaints()
+    with pytest.raises(InvalidInput, match="--quoting"):
+        lab.load({"t.tsv": table + "c\n"}, into="ragged")
+    assert "ragged" not in lab.store.branches()
 
 
 def test_quotes_that_open_and_close_in_whole_rows_are_text(lab):

@@ -4,9 +4,10 @@ import json
 
 import pyarrow as pa
 import pytest
-from corpora import jsonl, parquet, tar, wav
+from corpora import jsonl, parquet, tar, wav, write
 
 from hedgerow import InvalidInput
+from hedgerow.client.admin import links
 
 LABEL = {"_type": "ClassLabel", "names": ["dog", "rain"]}
 LINE = {"audio_filepath": "a.wav", "duration": 0.1, "text": "hi", "shard_id": 0}
@@ -96,3 +97,12 @@ def test_json_numbers_take_the_width_of_the_branchs_column(lab, kind, fitting, t
         lab.load({"t.jsonl": jsonl({"id": "b", "x": too_large})})
     assert lab.load({"t.jsonl": jsonl({"id": "b", "x": fitting})})["b"] == {"x": fitting}
     assert lab.store.snapshot("main").schema.field("x").type == kind
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_clip_whose_link_died_is_stored_when_it_is_linked_again(lab, replace):
+    links.add(lab.store.session, "lab", str(write(lab.folder, {"old.tar": tar(("a.wav", wav(0, 2)))})))
+    lab.load({}, link=True)
+    (lab.folder / "old.tar").rename(lab.folder / "new.tar")
+    assert lab.load({}, link=True, replace=replace)["a"]["payload"] == wav(0, 2)
+    assert (lab.report.linked, lab.report.stored) == (0, 1)

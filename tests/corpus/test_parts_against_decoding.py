@@ -11,7 +11,7 @@ import soundfile
 from corpora import RATE, Lab, encode, jsonl
 from recordings import heard, made, remuxed, sweep
 
-from hedgerow.corpus import sound
+from hedgerow.corpus import cutting, export_snapshot, sound
 from hedgerow.corpus.model import Segment
 
 KEY, TAG = "import/duration", b"ID3\4\0\0\0\0\0\x10" + bytes(16)
@@ -31,6 +31,11 @@ def read(data):
     with soundfile.SoundFile(io.BytesIO(data)) as file:
         file.seekable = lambda: False
         return file.read(1 << 20), file.samplerate
+
+
+def from_time_zero(data):
+    whole, rate = heard(data)
+    return whole[-soundfile.info(io.BytesIO(data)).frames :], rate
 
 
 def gap(seconds):
@@ -59,7 +64,11 @@ LOSSLESS = {
 KINDS = LOSSLESS | {
     "Vorbis": (read, lambda: remuxed(written("OGG"), "ogg", float)),
     "Vorbis with a gap": (read, lambda: remuxed(written("OGG"), "ogg", gap)),
-    "trimmed Vorbis": (read, lambda: remuxed(written("OGG"), "ogg", lambda at: at - 1.8 if at > 1 else None)),
+    "quiet Vorbis with a gap": (read, lambda: remuxed(encode(sweep(8) / 200, "OGG"), "ogg", gap)),
+    "trimmed Vorbis": (
+        from_time_zero,
+        lambda: remuxed(written("OGG"), "ogg", lambda at: at - 1.8 if at > 1 else None),
+    ),
     "Opus": (read, lambda: written("OGG", "OPUS")),
     "Opus with a gap": (read, lambda: remuxed(written("OGG", "OPUS"), "ogg", gap)),
     "MP3": (read, lambda: written("MP3")),
@@ -95,7 +104,9 @@ def test_lengths_and_parts_are_those_of_a_whole_decoding(lab, kind):
         part, wanted = read(row["payload"])[0], whole[round(row["start"] * rate) :]
         end = seconds if row["end"] == -1 else row["end"]
         assert row[KEY] == len(part) / rate == pytest.approx(end - row["start"], abs=0.02)
-        assert np.abs(part - wanted[: len(part)]).max() <= (0 if kind in LOSSLESS else 0.008), row["start"]
+        assert np.abs(part - wanted[: len(part)]).max() <= (
+            0 if kind in LOSSLESS else np.abs(whole).max() / 50
+        ), row["start"]
     lab.load({})
     assert lab.report.unchanged == len(rows) + 1
 
@@ -116,7 +127,7 @@ def test_a_part_that_a_seek_cuts_rightly_keeps_the_bytes_that_earlier_releases_s
         with soundfile.SoundFile(io.BytesIO(written(*kind))) as file:
             file.seek(first - lead)
             stored = np.rint(file.read(lead + 4000, "float32")[lead:] * 32768).astype("<i2")
-        assert sound.cut(written(*kind), Segment(b"", first / RATE, 0.5))[44:] == stored.tobytes()
+        assert cutting.cut(written(*kind), Segment(b"", first / RATE, 0.5))[44:] == stored.tobytes()
 
 
 @pytest.mark.parametrize("kind", ["Vorbis", "Opus"])
@@ -139,11 +150,11 @@ def test_of_joined_streams_only_the_first_is_cut(lab):
 
 @pytest.mark.parametrize("is_removed", [False, True])
 def test_a_part_that_an_earlier_release_cut_wrongly_keeps_its_id(lab, is_removed):
-    data, id = KINDS["MP3 in WAV"][1](), "r.wav@3.0+0.5"
-    wrong, right = (sound.cut(data, Segment(b"", 3, 0.5, by_seek=each)) for each in (True, False))
-    lab.store.create_branch("main").import_rows({"id": [id], "payload": [wrong], "start": [3.0]})
+    data, id = KINDS["Vorbis with a gap"][1](), "r.wav@7.0+0.5"
+    wrong, right = (cutting.cut(data, Segment(b"", 7, 0.5, by_seek=each)) for each in (True, False))
+    lab.store.create_branch("main").import_rows({"id": [id], "payload": [wrong], "start": [7.0]})
     lab.store.branch("main").remove([id] * is_removed)
-    rows = lab.load({"t.csv": "path,start,end\nx/r.wav,3.0,3.5\n", "x/r.wav": data})
+    rows = lab.load({"t.csv": "path,start,end\nx/r.wav,7.0,7.5\n", "x/r.wav": data})
     assert wrong != right and list(rows) == [id] * (not is_removed) and lab.report.left_out == 1
 
 
@@ -153,8 +164,8 @@ def test_a_recording_whose_decoder_goes_by_another_clock_is_not_cut(lab):
 
 
 def test_a_recording_is_decoded_once_for_all_its_parts(lab, monkeypatch):
-    calls, blocks = [], sound._blocks
-    monkeypatch.setattr(sound, "_blocks", lambda *args: calls.append(1) or blocks(*args))
+    calls, blocks = [], cutting._blocks
+    monkeypatch.setattr(cutting, "_blocks", lambda *args: calls.append(1) or blocks(*args))
     assert len(parts(lab, written("OGG"), {n / 10: n / 10 + 0.1 for n in range(70)})) == 71 and calls == [1]
 
 
@@ -168,3 +179,29 @@ def test_a_length_that_an_earlier_release_took_from_a_header_stays(lab):
     stated = lab.load({"a.webm": made("webm", "libopus")})["a.webm"][KEY] + 0.008
     lab.store.branch("main").attach("import", {"id": ["a.webm"], "duration": [stated]}, replace=True)
     assert (lab.load({})["a.webm"][KEY], lab.report.unchanged, lab.report.notes) == (stated, 1, [])
+
+
+@pytest.mark.parametrize("format", ["nemo", "lhotse"])
+def test_an_export_has_every_clip_of_known_length(lab, tmp_path, format):
+    lab.load({"a.m4a": made("mp4", "aac"), "b.webm": made("webm", "libopus"), "c.ogg": written("OGG") * 2})
+    report = export_snapshot(lab.store.snapshot("main"), tmp_path / "out", format=format)
+    assert (report.done, report.left_out) == (3, 0)
+    assert [note.partition(":")[0] for note in report.notes if "libsndfile" in note] == ["c.ogg"] * (
+        format == "lhotse"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a whole clip's pages are counted, and their checksums are not read")
+def test_a_damaged_ogg_page_does_not_count_in_a_length(lab):
+    data = bytearray(written("OGG", "OPUS"))
+    data[len(data) // 2 : len(data) // 2 + 8] = bytes(8)
+    for row in lab.load({"a.ogg": bytes(data)}).values():
+        assert row[KEY] == pytest.approx(len(read(data)[0]) / RATE, abs=0.1)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a part keeps Vorbis's order of channels, where WAV has the centre third"
+)
+def test_a_part_of_surround_vorbis_has_the_order_of_wav():
+    data = encode(np.outer(sweep(1), [0, 1, 0, 0, 0, 0]), "OGG")
+    assert np.abs(read(cutting.cut(data, Segment(b"", 0.2, 0.2)))[0]).max(axis=0).argmax() == 2

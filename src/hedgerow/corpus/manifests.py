@@ -22,6 +22,7 @@ NEMO_KEYS = ("audio_filepath", "offset", "duration", "shard_id", "text_filepath"
 
 # By which Lhotse knows a recording, an image or an array.
 _MANIFEST_KEYS = frozenset(("sources", "width", "array", "shape", "storage_type"))
+_MOST_NOTES = 20
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,7 @@ class Manifest:
     texts: Sequence[str]  # the columns that may hold the transcript, best first
     text_column: str | None  # the user's choice; "" is none
     save: Callable[[str, bytes], str]  # a sample's audio; gives the path to write
+    notes: list[str]  # of the report
 
     def transcript(self, sample: Sample) -> str | None:
         return next((sample[name] for name in self.texts if name in sample), None)
@@ -64,6 +66,11 @@ def lhotse_cut(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
     channels = sample.get("payload_channels", every)
     supervisions = _supervisions(sample, name, duration, channels, manifest)  # It may refuse the sample.
     source = {"type": "file", "channels": every, "source": manifest.save(name, payload)}
+    if len(manifest.notes) < _MOST_NOTES and sound.is_read_short(payload):
+        manifest.notes.append(
+            f"{name}: libsndfile stops before the end of this clip, as of any MP3 without a Xing header or joined "
+            "file; have Lhotse load such audio with FFmpeg"
+        )
     recording = {"id": name, "sources": [source], "sampling_rate": shape.rate, "num_samples": shape.frames}
     return {
         "id": name,

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.corpus import mirror, shelf, sound, versions
+from hedgerow.corpus import cutting, mirror, shelf, sound, versions
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
@@ -277,7 +277,7 @@ def _load(audio: Audio) -> tuple[bytes | None, bool]:
             if audio.doubt:
                 raise BadRow(audio.doubt)
             audio = Segment(source, 0.0, audio.duration)
-        if isinstance(audio, Segment) and (part := sound.cut(source, audio)):
+        if isinstance(audio, Segment) and (part := cutting.cut(source, audio)):
             return part, True
         return _read(source) if isinstance(source, str) else source, False
 

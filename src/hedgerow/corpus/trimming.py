@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from hedgerow import Snapshot
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS, left_out, without_words
-from hedgerow.corpus import places, sound
+from hedgerow.corpus import cutting, places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS
@@ -61,7 +61,7 @@ def cut_to_their_places(rows: pa.RecordBatch, folder: str, tally: Tally) -> pa.R
             part = Segment(
                 b"", *places.span(row, sound.shape_of(payloads[at]).seconds), row.get("payload_channels")
             )
-            payloads[at] = sound.cut(payloads[at], part) or payloads[at]
+            payloads[at] = cutting.cut(payloads[at], part) or payloads[at]
         except BadRow as error:
             cause = f"{error}; --whole-recordings exports all of its recording"
             tally.leave_out(Problem(folder, 0, cause, row["id"]))

@@ -159,7 +159,11 @@ def _write_nemo(schema: pa.Schema, batches: Batches, output: Output) -> None:
     beside, path = map(output.file, (stamp.file_name("manifest.jsonl"), "manifest.jsonl"))
     with path.open("wb") as file:
         _write_lines(
-            file, batches, output, Manifest(marks, texts, output.text_column, output.clip), nemo_line
+            file,
+            batches,
+            output,
+            Manifest(marks, texts, output.text_column, output.clip, output.tally.report.notes),
+            nemo_line,
         )
     beside.write_bytes(marks.encode(path))
 
@@ -168,7 +172,9 @@ def _write_lhotse(schema: pa.Schema, batches: Batches, output: Output) -> None:
     def save(sample: str, data: bytes) -> str:
         return f"{output.folder}/{output.clip(sample, data)}"
 
-    manifest = Manifest(Stamp.of(schema, ["supervisions"]), output.texts, output.text_column, save)
+    manifest = Manifest(
+        Stamp.of(schema, ["supervisions"]), output.texts, output.text_column, save, output.tally.report.notes
+    )
     beside, path = map(output.file, (stamp.file_name("cuts.jsonl.gz"), "cuts.jsonl.gz"))
     with gzip.GzipFile(path, "wb", compresslevel=4, mtime=0) as file:
         _write_lines(file, batches, output, manifest, lhotse_cut)

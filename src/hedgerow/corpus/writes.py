@@ -60,6 +60,7 @@ _CHANGED = (
 class _Written(NamedTuple):
     commits: list[Commit]
     refused: set[str]
+    stored: set[str]  # though they were given as links
 
 
 class _How(NamedTuple):
@@ -148,13 +149,13 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
     items = corrections(items, held, settings) if replace else items
 
     def write(batch: list[Chunk]) -> _Written:
-        commits, refused = list[Commit](), set[str]()
+        commits, refused, stored = list[Commit](), set[str](), set[str]()
         is_placed = any("payload_start" in chunk.places for chunk in batch)
         batch = list(map(with_links, batch))
         for table in _by_columns(batch) if replace else [_concat(batch)]:
             table = with_keys(table, settings, is_placed, replace)
-            made, left = _write_rows(branch, table, replace, restore, message)
-            commits, refused = commits + made, refused | left
+            made, left, mended = _write_rows(branch, table, replace, restore, message)
+            commits, refused, stored = commits + made, refused | left, stored | mended
             is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
             if (
                 made
@@ -162,16 +163,16 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
                 and were_changed(table.filter(is_in) if left else table, Held(store, into))
             ):
                 corpus.note(_CHANGED)
-        return _Written(commits, refused)
+        return _Written(commits, refused, stored)
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
-        commits, refused = writing.result()
+        commits, refused, stored = writing.result()
         gone = Held(store, into).withdrawn(refused) if refused and not restore else ()  # while this ran
         rows = [(chunk, *each) for chunk in batch for each in enumerate(chunk.ids())] if refused else []
         for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
             tally.leave_out(chunk.problem(row, _WITHDRAWN if sample in gone else _CAUSES[replace]))
         if linker:
-            _count_clips(report, batch, refused)
+            _count_clips(report, batch, refused, stored)
         written = sum(map(len, batch)) - len(left)
         added = written - sum(commit.unchanged for commit in commits)
         if replace and added < sum(commit.added for commit in commits):
@@ -315,20 +316,18 @@ def _count(tally: Tally, commits: list[Commit], rows: int, added: int) -> None:
     tally.advance(rows)
 
 
-def _count_clips(report: Report, batch: list[Chunk], refused: set[str]) -> None:
+def _count_clips(report: Report, batch: list[Chunk], refused: set[str], stored: set[str]) -> None:
     for chunk in (chunk for chunk in batch if "payload" in chunk.table.column_names):
         has_audio = chunk.table["payload"].is_valid().to_pylist()
         for sample, is_clip, origin in zip(chunk.ids(), has_audio, chunk.origins, strict=True):
             if is_clip and sample not in refused:
-                report.linked += origin is not None
-                report.stored += origin is None
+                report.linked += origin is not None and sample not in stored
+                report.stored += origin is None or sample in stored
 
 
-def _write_rows(
-    branch: Branch, table: pa.Table, replace: bool, restore: bool, message: str
-) -> tuple[list[Commit], set[str]]:
-    """Writes all that the branch will take. Returns the commits, and the ids that it refused."""
-    commits, refused, todo = [], set[str](), [list(range(len(table)))]
+def _write_rows(branch: Branch, table: pa.Table, replace: bool, restore: bool, message: str) -> _Written:
+    """Writes all that the branch will take."""
+    commits, refused, stored, todo = [], set[str](), set[str](), [list(range(len(table)))]
     while todo:
         rows = todo.pop()
         part = table if len(rows) == len(table) else table.take(rows)
@@ -337,6 +336,7 @@ def _write_rows(
                 branch.name, replace, restore=restore, is_measured=True, **signed(None, message)
             )
             commits.append(branch.store.session.operate(request, part))
+            stored |= links.mend(branch.store.session, request, commits[-1], part)
         except Conflict as conflict:
             named = set(conflict.cells["id"].to_pylist())
             ids = dict(zip(rows, part["id"].to_pylist(), strict=True))
@@ -346,4 +346,4 @@ def _write_rows(
             refused |= named
             step = CONFLICTS_LISTED if conflict.total > len(conflict.cells) else len(rows)
             todo += [rest[at : at + step] for at in reversed(range(0, len(rest), step))]
-    return commits, refused
+    return _Written(commits, refused, stored)

@@ -1,0 +1,24 @@
+# An import reads each source in one version, or stops
+
+**The problem.** An import reads a source up to four times: to list a tar, to learn a rate, to compare a clip with the branch's, and to store it. Testers broke it between any two, and got wrong audio with status 0. Apart from that, the mirror of a bucket answered "absent" for all that it had not listed. No simulator had ever faulted an import's source.
+
+## Versions and failures
+
+| option | result |
+| --- | --- |
+| Stop at a bucket's outage, and nothing else | It passes both scripts of outages. A 403 or a 404 that is answered only once still brings a withdrawn clip back. |
+| Stop at any failed read | One missing file would refuse a corpus, where the manual promises a report. |
+| Carry a version in each place within a tar | It misses recordings that are cut, and manifests. |
+| **Note each source's version at first sight, and a failure as one more version** | Chosen. Code that says "its row will be reported later" becomes right. |
+
+A fault that may pass is tried again, and then raises `SourceChanged`. `InvalidInput` would have been wrong twice: it says that nothing was written, and the detection of formats swallows it. So a bad sector now stops an import, where it left out one row.
+The ETag of each answer is compared, which needs no server to honour `If-Match`. One that sends no ETag is not checked. A whole clip on a disk is usually read once, by the fast path, and is not noted.
+
+## What the mirror lacks
+
+Mirroring the three folders above a manifest could copy a whole bucket. A request for each row would be slow, and a listing of each folder unbounded. So each question lists one more page of its folder, and asks for its own key only while that listing is unfinished.
+A listing that is forbidden means "unknown": the named file is read, and no search by name begins. Refusing instead would shut out credentials that are limited to one prefix.
+
+## The check
+
+`tests/corpus/test_corpus_faulty_sources.py` imports 32 corpora from a simulated disk and bucket, with a read failed or a source swapped at seeded places. Run once at every place, it found a bug in the first fix: a folder that could not be looked at was dropped from the search, and a namesake won.

@@ -1,0 +1,196 @@
+"""Cuts a part out of a recording, by the clock of a decoding from its start. See `journal/one-clock-for-audio.md`."""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import nullcontext, suppress
+from typing import Any
+
+import numpy as np
+
+from hedgerow.corpus import decoding, shelf
+from hedgerow.corpus.model import BadRow, Segment
+from hedgerow.corpus.sound import (
+    OVERSHOOT_S,
+    ROUNDING_S,
+    WHOLE_WITHIN_S,
+    Shape,
+    identity,
+    is_cut_already,
+    once,
+    opened,
+    shape_of,
+)
+
+# An MP3 frame keeps up to 511 bytes in the frames before it, so decoding must start this much earlier.
+MP3_LEAD_FRAMES = 90 * 576
+# After a seek to the right sample, a lossy decoder may be this far, in steps of 32,768, from one that began at 0.
+SEEK_WITHIN_STEPS = 256
+_BLOCK_FRAMES = 1 << 16
+_LOSSY = ("VORBIS", "OPUS", "MPEG_LAYER_I", "MPEG_LAYER_II", "MPEG_LAYER_III")
+_WIDE = {"FLOAT": "float32", "DOUBLE": "float64"} | dict.fromkeys(
+    ("PCM_24", "PCM_32", "ALAC_20", "ALAC_24", "ALAC_32", "DWVW_24"), "int32"
+)
+
+
+def cut(source: str | bytes, segment: Segment) -> bytes | None:
+    """The segment of a file or of its bytes, as WAV, or None if the segment is the whole file."""
+    file, known = opened(source)
+    with nullcontext() if file is None else file:
+        try:
+            shape = known or shape_of(source)
+        except BadRow as error:
+            if segment.is_uncut:
+                return None
+            raise BadRow(f"{error}, so it cannot be cut; --whole-recordings stores it uncut") from None
+        if not (place := _place(segment, shape)) or segment.is_uncut:
+            return None
+        first, frames, channels = place
+        try:
+            is_exact = known and (file.subtype not in _LOSSY or file.format == "MP3")
+            if is_exact or (segment.by_seek and file is not None):
+                samples = _sought(file, shape, first, frames)
+            else:
+                samples = _decoded(source, file, shape, bool(known), first, frames)
+        except RuntimeError as error:
+            raise BadRow(f"its recording is damaged ({error})") from None
+        if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
+            raise BadRow("its recording holds no audio at that time")
+        return _wav(samples[:, channels], shape.rate)
+
+
+def _place(segment: Segment, shape: Shape) -> tuple[int, int, list[int]] | None:
+    """Its first frame, its frames and its channels, or None if it is the whole file."""
+    start, length = segment.start, shape.seconds
+    end = length if segment.duration is None else start + segment.duration
+    misfit = f"it runs from {start:g} to {end:g} s, but its recording lasts {length:g} s"
+    if is_cut_already(start, segment.duration, length, segment.slack):
+        if segment.maybe_cut:
+            return None
+        raise BadRow(f"{misfit}; if the files are already cut, use --times ignore")
+    if start >= length or end > length + OVERSHOOT_S:
+        raise BadRow(misfit)
+    every = list(range(shape.channels))
+    channels = list(segment.channels or every)
+    if max(channels) >= shape.channels:
+        raise BadRow(f"it needs channel {max(channels)}, but its recording has {shape.channels}")
+    if start == 0 and end >= length - WHOLE_WITHIN_S and channels == every:
+        return None
+    first = round(start * shape.rate)
+    return first, min(round((end - start) * shape.rate), shape.frames - first), channels
+
+
+def _sought(file: Any, shape: Shape, first: int, frames: int) -> Any:
+    """A rerun must give the bytes that any release stored, so how this rounds cannot change."""
+    if file.format == "WAV" and file.subtype == "PCM_24" and file.frames > shape.frames:
+        raise BadRow("its recording does not say where its 24 bits lie in their 32, so it cannot be cut")
+    lead = min(first, MP3_LEAD_FRAMES) if file.format == "MP3" else 0
+    _skip(file, first - lead)
+    # In one read: soundfile seeks after each.
+    return _read_samples(file, lead + frames, is_rounded=file.format in ("OGG", "MP3"))[lead:]
+
+
+class _Decoding:
+    """All the samples of a recording, on the shelf."""
+
+    def __init__(self, source: str | bytes, blocks: Callable[[Any], Iterator[Any]], channels: int) -> None:
+        def decode() -> Iterator[bytes]:
+            for number, block in enumerate(blocks(source)):  # The first byte gives their type.
+                yield block.dtype.char.encode() * (not number) + block.tobytes()
+
+        self._copy, self._channels = shelf.get((blocks, identity(source)), decode), channels
+        with open(self._copy.path, "rb") as file:
+            self._kind = np.dtype(file.read(1).decode() or "h")
+        self._width = self._kind.itemsize * channels
+        self.frames = self._copy.size // self._width
+
+    def read(self, first: int, frames: int) -> Any:
+        with open(self._copy.path, "rb") as file:
+            file.seek(1 + first * self._width)
+            return np.frombuffer(file.read(frames * self._width), self._kind).reshape(-1, self._channels)
+
+
+def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first: int, frames: int) -> Any:
+    """From a decoding of the whole recording, since a seek may land elsewhere. One that lands rightly is kept."""
+    trimmed = once(_trimmed_frames, source) if is_known and file.subtype == "VORBIS" else 0
+    if trimmed and shape.channels > 2:  # The two decoders order them differently.
+        raise BadRow("its recording was trimmed and has over two channels, so it cannot be cut exactly")
+    whole = _Decoding(source, _blocks if is_known and not trimmed else decoding.blocks, shape.channels)
+    lengths = (
+        shape.frames,
+        (file if is_known else shape).frames,
+    )  # Of joined streams, libsndfile has the first.
+    if all(abs(whole.frames - trimmed - each) > ROUNDING_S * shape.rate for each in lengths):
+        raise BadRow(
+            f"its recording lasts {shape.seconds:g} s but decodes to {whole.frames / shape.rate:g} s, "
+            "so it cannot be cut exactly"
+        )
+    exact = whole.read(trimmed + first, frames)
+    with suppress(RuntimeError):
+        if file is not None and _are_alike(sought := _sought(file, shape, first, frames), exact):
+            return sought
+    return exact
+
+
+def _trimmed_frames(source: str | bytes) -> int:
+    """Those that Vorbis holds from before its time 0. libsndfile keeps them, and drops some later ones instead."""
+    shape = shape_of(source)
+    if (excess := decoding.measure(source)[1] - shape.frames) <= 0:
+        return 0
+    ours, theirs = (_Decoding(source, each, shape.channels) for each in (_blocks, decoding.blocks))
+    for first in range(0, ours.frames, _BLOCK_FRAMES):
+        block = ours.read(first, _BLOCK_FRAMES)
+        if not _are_alike(block[:, 0], theirs.read(first, len(block))[:, 0]):
+            return excess
+    return 0  # The excess is padding at its end.
+
+
+def _are_alike(one: Any, other: Any) -> bool:
+    """A quiet recording allows less, or any two stretches of it would be."""
+    if one.shape != other.shape or not one.dtype == other.dtype == np.int16:
+        return False
+    wide = other.astype(np.int32)
+    return bool(
+        np.abs(wide - one).max(initial=0) <= min(SEEK_WITHIN_STEPS, 1 + np.abs(wide).max(initial=0) // 16)
+    )
+
+
+def _blocks(source: str | bytes) -> Iterator[Any]:
+    file, shape = opened(source)
+    if not shape:
+        raise OSError("it changed while it was read")
+    with file:
+        file.seekable = lambda: False  # or soundfile would seek after each read
+        for done in range(0, shape.frames, _BLOCK_FRAMES):
+            yield _read_samples(file, min(_BLOCK_FRAMES, shape.frames - done), is_rounded=True)
+
+
+def _skip(file: Any, frames: int) -> None:
+    if file.seekable():
+        file.seek(frames)
+        return
+    for done in range(0, frames, 1 << 20):
+        file.read(min(1 << 20, frames - done), "int16")
+
+
+def _read_samples(file: Any, frames: int, is_rounded: bool) -> Any:
+    """Keeps every bit of lossless audio. Lossy audio becomes 16-bit."""
+    if is_rounded:
+        return decoding.as_16_bits(file.read(frames, "float32", always_2d=True))
+    return file.read(frames, _WIDE.get(file.subtype, "int16"), always_2d=True)
+
+
+def _wav(samples: Any, rate: int) -> bytes:
+    # Not libsndfile's writer, which stamps the time into float files: a rerun must give the same bytes.
+    data, channels, width = samples.tobytes(), samples.shape[1], samples.itemsize
+    if len(data) >= 1 << 31:
+        raise BadRow("its segment is over 2 GiB")
+    encoding = 3 if samples.dtype.kind == "f" else 1
+    layout = struct.pack(
+        "<HHIIHH", encoding, channels, rate, rate * channels * width, channels * width, 8 * width
+    )
+    header = struct.pack(
+        "<4sI8sI16s4sI", b"RIFF", 36 + len(data), b"WAVEfmt ", 16, layout, b"data", len(data)
+    )
+    return header + bytes(data)
