@@ -134,6 +134,38 @@ def test_resuming_in_another_layout_is_refused(pin):
     assert numbers(unchecked, num_workers=2) == whole[5:]
 
 
+@pytest.mark.parametrize("workers", [0, 2])
+def test_the_layout_is_known_from_the_first_step(pin, workers):
+    first, second = (IterableDataset(pin, ["n"], shuffle=1, batch_size=10) for _ in range(2))
+    taken = next(iter(DataLoader(first, None, num_workers=workers)))["n"].tolist()
+    second.set_epoch(0, start=1, layout=first.layout)
+    assert [taken, *numbers(second, num_workers=workers)] == numbers(first, num_workers=workers)
+    next(iter(first))
+    assert first.layout == (1, workers or 1)
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_persistent_workers_learn_a_rank_that_came_after_them(pin, monkeypatch, start_method):
+    options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": start_method}
+    loader = DataLoader(IterableDataset(pin, ["n"]), None, **options)
+    next(iter(loader))
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    assert [row["n"] for row in loader] == list(range(ROWS // 2, ROWS))
+
+
+def test_a_persistent_worker_outlives_its_refusal(pin):
+    dataset = IterableDataset(pin, ["n"], batch_size=100)
+    loader = DataLoader(dataset, None, num_workers=1, persistent_workers=True)
+    assert len(list(loader)) == 3
+    dataset.set_epoch(0, start=1, layout=(2, 2))
+    with pytest.raises(hedgerow.InvalidInput, match="2 ranks with 2 workers"):
+        list(loader)
+    dataset.set_epoch(0, start=1, layout=(1, 1))
+    assert len(list(loader)) == 2
+    loader._iterator._shutdown_workers()
+
+
 @pytest.mark.parametrize("clone", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
 def test_a_copy_has_its_own_place(pin, clone):
     dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)

@@ -144,6 +144,10 @@ class Batches(Resumable):
     def _sequence(self) -> object:
         return self._mixture.stream.shares, self._seed, self._size, self._max_duration, self._order == 3
 
+    def _identity(self) -> object:
+        by_duration = self._max_duration and (self._duration, self._order == 1)
+        return [snapshot.id for snapshot in self._mixture.snapshots], by_duration
+
     def _place(self, caller: Caller) -> tuple[int, int]:
         if caller.loader.prepared and caller.ranks > 1:
             raise InvalidInput(f"Accelerate would cut these batches again: {LEAVE_OUT}")

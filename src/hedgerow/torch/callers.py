@@ -7,6 +7,8 @@ dataset is pickled for a worker that is spawned.
 
 import inspect
 import os
+from collections.abc import Iterator
+from types import FrameType
 from typing import Any, NamedTuple
 
 import torch.distributed
@@ -32,7 +34,6 @@ class Loader(NamedTuple):
     """Whether it went through Accelerate's `prepare`, which divides all that it reads among the ranks."""
     dispatches: bool = False
     """Whether Accelerate reads it on one rank, joins a batch for each rank, and cuts the result into equal parts."""
-    persists: bool = False
 
 
 class Caller(NamedTuple):
@@ -51,14 +52,34 @@ def caller() -> Caller:
     return Caller(rank, ranks, calling_loader() or Loader())
 
 
-def calling_loader() -> Loader | None:
-    loaders: list[Any] = []
+def methods(modules: tuple[str, ...]) -> Iterator[tuple[Any, FrameType]]:
+    """The callers that are methods in these modules, innermost first, each after its object."""
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
-        if frame.f_globals.get("__name__", "").startswith(_LOADER_MODULES):
-            owner = frame.f_locals.get("self")
-            if isinstance(owner, torch.utils.data.DataLoader) or _is_accelerates(owner):
-                loaders.append(owner)
+        if frame.f_globals.get("__name__", "").startswith(modules) and "self" in frame.f_locals:
+            yield frame.f_locals["self"], frame
+
+
+def starting_workers() -> tuple[Any, Any] | None:
+    """The iterator that is starting its workers, and its loader."""
+    owner, frame = next(methods(_LOADER_MODULES), (None, None))
+    is_starting = frame and frame.f_code.co_name == "__init__" and hasattr(owner, "_workers")
+    if not (frame and is_starting) or torch.utils.data.get_worker_info():
+        return None
+    return owner, frame.f_locals["loader"]
+
+
+def calling_fetcher() -> object:
+    """PyTorch makes one for each pass of a loader, in each worker."""
+    return next(methods(("torch.utils.data._utils.fetch",)), (None,))[0]
+
+
+def calling_loader() -> Loader | None:
+    loaders = [
+        owner
+        for owner, _ in methods(_LOADER_MODULES)
+        if isinstance(owner, torch.utils.data.DataLoader) or _is_accelerates(owner)
+    ]
     if not loaders:
         return None
     loader = loaders[0]
@@ -69,7 +90,6 @@ def calling_loader() -> Loader | None:
         getattr(loader, "in_order", True),
         any(map(_is_prepared, loaders)),
         any(type(each).__name__ == "DataLoaderDispatcher" for each in loaders),
-        loader.persistent_workers,
     )
 
 

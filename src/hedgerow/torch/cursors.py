@@ -9,7 +9,7 @@ from weakref import WeakSet
 
 import torch.utils.data
 
-from hedgerow.torch.callers import calling_loader
+from hedgerow.torch.callers import calling_fetcher, calling_loader
 
 _MOST_WORKERS = 1024
 
@@ -21,20 +21,6 @@ class Point(NamedTuple):
     """When it was chosen, which tells it from an earlier point with the same values."""
 
 
-class Pass(NamedTuple):
-    """Where one began, and how it was read."""
-
-    epoch: int
-    start: int
-    ranks: int
-    workers: int
-    is_direct: int
-    sequence: int
-    """A checksum of what, beside the epoch, decides the items."""
-    stride: int
-    """How much `start` grows with each step of its loader."""
-
-
 class Cursor:
     """The point at which the next pass starts. Its `start` serves that pass alone.
 
@@ -42,14 +28,15 @@ class Cursor:
     Any other process, and any copy of the dataset, has its own.
     """
 
+    _last: tuple[int, object] | None = None
+
     def __init__(self, point: Point, layout: tuple[int, int]) -> None:
         self._allocate(point, layout)
         cursors.add(self)
 
     def _allocate(self, point: Point, layout: tuple[int, int]) -> None:
         self._latest = torch.zeros(3, dtype=torch.int64).share_memory_()
-        self._layout = torch.zeros(2, dtype=torch.int64).share_memory_()
-        self._trained = torch.zeros(len(Pass._fields), dtype=torch.int64).share_memory_()
+        self._layout = torch.zeros(2, 2, dtype=torch.int64).share_memory_()
         # When the last point to be used was chosen, a name for the pass that used it, and the former by worker.
         self._used = torch.zeros(2 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
         self.layout = layout
@@ -58,7 +45,7 @@ class Cursor:
     @property
     def layout(self) -> tuple[int, int]:
         """The ranks and workers that a `start` refers to, or zeros."""
-        ranks, workers = self._layout.tolist()
+        ranks, workers = self._layout[0].tolist()
         return ranks, workers
 
     @layout.setter
@@ -66,13 +53,14 @@ class Cursor:
         self._layout.numpy()[:] = layout
 
     @property
-    def trained(self) -> Pass | None:
-        """The latest pass in the present epoch of a Lightning trainer."""
-        return Pass(*self._trained.tolist()) if self._trained[-1] else None
+    def latest_layout(self) -> tuple[int, int]:
+        """The same, or those of a later pass that may prove to be only a look."""
+        ranks, workers = self._layout[1].tolist()
+        return ranks, workers
 
-    @trained.setter
-    def trained(self, began: Pass | None) -> None:
-        self._trained.numpy()[:] = began or 0
+    @latest_layout.setter
+    def latest_layout(self, layout: tuple[int, int]) -> None:
+        self._layout.numpy()[1] = layout
 
     @property
     def is_used(self) -> bool:
@@ -87,19 +75,23 @@ class Cursor:
         self._latest.numpy()[:] = self._point
 
     @contextmanager
-    def begin(self, holds: bool) -> Iterator[Point]:
+    def begin(self, holds: bool, briefed: int) -> Iterator[Point]:
         """Every worker of one pass gets the same point. It is used up, unless the pass is refused.
 
-        One that `holds` is given again, though it was used.
+        One that `holds` is given again, though it was used. `briefed` is when the rank began the pass, or 0.
         """
         info = torch.utils.data.get_worker_info()
-        worker, name = (info.id, info.seed - info.id) if info else (0, -1)
+        worker, name = (info.id, briefed or info.seed - info.id) if info else (0, -1)
         # A worker may be slow to start, so its first pass is the one that was next when it was made.
         point = Point(*self._latest.tolist()) if self._persisted else self._point
         self._persisted = info is not None
         used = self._used.numpy()
-        is_first = used[2 + worker] < point.chosen and (used[0] < point.chosen or used[1] == name)
-        yield point if is_first or holds else point._replace(start=0)
+        # A wrapper may begin the dataset again within one pass of a worker.
+        fetcher = calling_fetcher() if info else None
+        is_again, self._last = info is not None and self._last == (name, fetcher), (name, fetcher)
+        is_new = not is_again and point.chosen <= briefed if briefed else used[2 + worker] < point.chosen
+        is_first = is_new and (used[0] < point.chosen or used[1] == name)
+        yield point if is_first or (holds and not is_again) else point._replace(start=0)
         if is_first:
             used[1] = name
             used[0] = max(used[0], point.chosen)

@@ -10,11 +10,12 @@ import torch.utils.data
 
 from hedgerow.client.snapshot import Snapshot, whole_number
 from hedgerow.errors import InvalidInput
-from hedgerow.filters import Where, frozen
+from hedgerow.filters import Where, frozen, parse
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns, as_rows
-from hedgerow.torch.lightning import Indexed
-from hedgerow.torch.passes import Resumable
+from hedgerow.torch.passes import Resumable, checksum
+from hedgerow.torch.positions import Pass
+from hedgerow.torch.workers import Briefed, may_feed_a_trainer
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
 
@@ -37,6 +38,11 @@ class _Filtered:
     def _count(self) -> int:
         """A pickle of 0.4.0 lacks it, and so is counted under today's rules for filters."""
         return self._snapshot.count(where=self._where)
+
+    @cached_property
+    def _rows(self) -> int:
+        """A checksum of which they are."""
+        return checksum(self._snapshot.id, None if self._where is None else parse(self._where).identity())
 
 
 @public("hedgerow.torch")
@@ -79,7 +85,7 @@ class IterableDataset(_Filtered, Resumable):
     @property
     def layout(self) -> tuple[int, int] | None:
         """The numbers of ranks and of workers in the latest pass. Save it with a checkpoint, for `set_epoch`."""
-        return self._cursor.layout if all(self._cursor.layout) else None
+        return layout if all(layout := self._cursor.latest_layout) else None
 
     def set_epoch(self, epoch: int, start: int = 0, *, layout: Sequence[int] | None = None) -> None:
         """Choose the next pass: each epoch has its own shuffle.
@@ -104,9 +110,9 @@ class IterableDataset(_Filtered, Resumable):
         workers, size = len(rows), self._batch_size or 1
         if start and caller.loader.prepared and caller.ranks > 1:
             raise InvalidInput(f"a loader that Accelerate divides cannot resume from start: {LEAVE_OUT}")
-        if start and not self.layout:
+        if start and not all(self._cursor.layout):
             raise InvalidInput(_UNKNOWN_LAYOUT.format(ranks, workers))
-        if start and (before := self.layout) and before != (ranks, workers):
+        if start and (before := self._cursor.layout) != (ranks, workers):
             raise InvalidInput(
                 f"start counts items of {before[0]} ranks with {before[1]} workers each, and now there are {ranks}"
                 f" with {workers}. Resume as before, or use hedgerow.torch.Batches, which resumes on any number"
@@ -129,9 +135,18 @@ class IterableDataset(_Filtered, Resumable):
     def _sequence(self) -> object:
         return self._count, self._shuffle, self._batch_size, self._buffer_rows and int(self._buffer_rows)
 
+    def _identity(self) -> object:
+        return self._rows, bool(self._even)
+
     def _noting(self, items: Iterator[Any], layout: tuple[int, int]) -> Iterator[Any]:
-        """A look at the first item is not a pass that anyone resumes."""
-        yield from islice(items, 1)
+        """A look at the first item does not show how a `start` was counted."""
+        self._cursor.latest_layout = layout
+        try:
+            yield from islice(items, 1)
+        except GeneratorExit:
+            if all(self._cursor.layout):
+                self._cursor.latest_layout = self._cursor.layout
+            raise
         self._cursor.layout = layout
         yield from items
 
@@ -175,7 +190,7 @@ class IterableDataset(_Filtered, Resumable):
 
 
 @public("hedgerow.torch")
-class MapDataset(_Filtered, Indexed, torch.utils.data.Dataset):  # type: ignore[misc]
+class MapDataset(_Filtered, Briefed, torch.utils.data.Dataset):  # type: ignore[misc]
     """Rows by their index, each a dict. A loader reads all of a batch's rows in one request."""
 
     def __init__(
@@ -210,6 +225,8 @@ class MapDataset(_Filtered, Indexed, torch.utils.data.Dataset):  # type: ignore[
         for index in indexes:
             if not -self._count <= index < self._count:
                 raise IndexError(f"there is no row {index} among {self._count}")
+        if may_feed_a_trainer() and (brief := self._brief()).position:
+            self._note(brief, Pass(brief.position.epoch, 0, brief.caller.ranks, 0, False, 0, 0, self._rows))
         positions = [int(index) % self._count for index in indexes]
         rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
         return list(map(self._transform, rows)) if self._transform else rows

@@ -1,5 +1,6 @@
 """What the iterable datasets share: where the next pass starts, and who takes part in it."""
 
+import hashlib
 import zlib
 from abc import abstractmethod
 from collections.abc import Iterator
@@ -9,43 +10,37 @@ import torch.utils.data
 
 from hedgerow.client.reading.failing import StaysFailed
 from hedgerow.client.snapshot import whole_number
-from hedgerow.errors import InvalidInput
-from hedgerow.torch import lightning
-from hedgerow.torch.callers import Caller, caller, calling_loader
-from hedgerow.torch.cursors import Cursor, Pass, Point
-
-_READ_TWICE = (
-    "persistent workers were asked for a second pass of a resumed epoch, and cannot know if Lightning trained on the"
-    " first: resume with persistent_workers=False, or from the end of an epoch"
-)
+from hedgerow.errors import HedgerowError, InvalidInput
+from hedgerow.torch.callers import Caller
+from hedgerow.torch.cursors import Cursor, Point
+from hedgerow.torch.feeds import feeds
+from hedgerow.torch.lines import Brief
+from hedgerow.torch.positions import Pass, Position
+from hedgerow.torch.workers import Briefed
 
 
-class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
+class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc]
     _derived: tuple[str, ...] = ()
     """Cached properties. They go to a loader's workers, but into no pickle that may outlive this release."""
     _counts_all_ranks = False
     """Whether a `start` counts the items of all ranks together."""
-    _spawned_at: lightning.Position | None = None
-    _first_pass: tuple[int, int, bool] | None = None
-    """In a trainer's worker: when its point was chosen, the trainer's epoch, and whether it had a `start`."""
 
     def __init__(self, shard: tuple[int, int] | None) -> None:
         self._shard = shard
         self._cursor = Cursor(Point(), (0, 0))
         self._is_explicit = False
-        self._spawner: Caller | None = None
 
     def __getstate__(self) -> dict[str, Any]:
-        if calling_loader():
-            return vars(self) | {"_spawner": self._caller(), "_spawned_at": self._position()}
+        if (state := super().__getstate__()).get("_line"):
+            return state
         explicit = self._is_explicit and not self._cursor.is_used
         copied = tuple(self._cursor.point), self._cursor.layout
-        lasting = {name: value for name, value in vars(self).items() if name not in self._derived}
-        return lasting | {"_cursor": copied, "_is_explicit": explicit, "_spawner": None}
+        lasting = {name: value for name, value in state.items() if name not in self._derived}
+        return lasting | {"_cursor": copied, "_is_explicit": explicit}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
-        if self._spawner is None:
+        if not isinstance(state["_cursor"], Cursor):
             point, layout = state["_cursor"]
             self._cursor = Cursor(Point(*point), layout)
 
@@ -57,53 +52,62 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
             self._is_explicit = is_explicit
 
     def _caller(self) -> Caller:
-        return self._spawner or caller()
+        return self._brief().caller
 
-    def _position(self) -> lightning.Position | None:
-        if self._spawner:
-            return self._spawned_at
-        # A subclass with an `__iter__` of its own may give other items than those that a `start` counts.
-        return lightning.position(self if type(self).__iter__ is Resumable.__iter__ else None)
+    def _finds_its_place(self) -> bool:
+        """A subclass with an `__iter__` of its own may give other items than those that a `start` counts."""
+        return type(self).__iter__ is Resumable.__iter__
 
     def __iter__(self) -> Iterator[Any]:
-        info, found, position = torch.utils.data.get_worker_info(), self._caller(), self._position()
-        loader = found.loader._replace(workers=info.num_workers if info else 1)
-        if position and self._first_pass:  # This worker's view of the trainer is as old as it is.
-            position = lightning.Position(position.shared, is_direct=position.is_direct)
-        with self._cursor.begin(holds=bool(position and position.is_before_a_step)) as point:
+        if torch.utils.data.get_worker_info():
+            try:
+                return self._begin()
+            except HedgerowError as error:  # Raised here, it would kill a persistent worker.
+                return StaysFailed(_raising(error))
+        if feeds and feeds[-1].is_being_made():  # Whose pass it is shows in who asks for its first item.
+            return StaysFailed(self._begin_later())
+        return self._begin()
+
+    def _begin_later(self) -> Iterator[Any]:
+        yield from self._begin()
+
+    def _begin(self) -> Iterator[Any]:
+        info, brief = torch.utils.data.get_worker_info(), self._brief()
+        loader = brief.caller.loader._replace(workers=info.num_workers if info else 1)
+        found, position = brief.caller._replace(loader=loader), brief.position
+        with self._cursor.begin(bool(position and position.is_before_a_step), brief.time) as point:
             epoch, start = point.epoch, point.start
             if position:
-                epoch, start = self._follow(position, point, found._replace(loader=loader))
-                if position.is_spent:
-                    return iter(())
+                epoch, start = self._follow(position, point, brief._replace(caller=found))
             if start and loader.workers > 1 and (loader.batch_size > 1 or not loader.in_order):
                 raise InvalidInput(
                     "to resume, a loader with several workers needs batch_size=None and in_order=True"
                 )
-            return StaysFailed(
-                self._read(found._replace(loader=loader), info.id if info else 0, epoch, start)
-            )
+            return StaysFailed(self._read(found, info.id if info else 0, epoch, start))
 
-    def _follow(self, position: lightning.Position, point: Point, found: Caller) -> tuple[int, int]:
+    def _follow(self, position: Position, point: Point, brief: Brief) -> tuple[int, int]:
         """The epoch and start of a pass for Lightning's trainer, which is told of them."""
         epoch, start = position.place(point, self._is_explicit)
-        if found.loader.persists and self._first_pass == (point.chosen, position.epoch, True):
-            raise InvalidInput(_READ_TWICE)
-        if torch.utils.data.get_worker_info() and not self._first_pass:
-            self._first_pass = point.chosen, position.epoch, start > 0 and not position.is_spent
         if position.resumed:
             self._cursor.layout = position.resumed.ranks, position.resumed.workers
-        ranks = int(self._shard[1]) if self._shard else found.ranks
-        stride = found.loader.batch_size * (ranks if self._counts_all_ranks else 1)
+        loader = brief.caller.loader
+        rank, ranks = map(int, self._shard or brief.caller[:2])
+        stride = loader.batch_size * (ranks if self._counts_all_ranks else 1)
         sequence = zlib.crc32(repr(self._sequence()).encode())
-        self._cursor.trained = Pass(
-            epoch, start, ranks, found.loader.workers, position.is_direct, sequence, stride
+        identity = checksum(sequence, self._identity())
+        self._note(
+            brief,
+            Pass(epoch, start, ranks, loader.workers, position.is_direct, sequence, stride, identity, rank),
         )
         return epoch, start
 
     @abstractmethod
     def _sequence(self) -> object:
-        """The plain values that decide an epoch's items. Rows count by their number, so that a pin's copy will do."""
+        """The plain values by which a checkpoint of 0.7.0 knows an epoch's items. They must not change."""
+
+    @abstractmethod
+    def _identity(self) -> object:
+        """All else that decides which rows an epoch has, and their order."""
 
     @abstractmethod
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
@@ -117,3 +121,12 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
         loader = self._caller().loader
         size = loader.batch_size
         return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
+
+
+def checksum(*plain: object) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(plain).encode(), digest_size=7).digest(), "big")
+
+
+def _raising(error: Exception) -> Iterator[Any]:
+    yield from ()
+    raise error

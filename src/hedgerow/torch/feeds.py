@@ -1,0 +1,140 @@
+"""Which reading feeds a Lightning trainer. Only that is told where the trainer is.
+
+It is what Lightning's fetcher of training batches asks for, through any wrappers. A pass that begins in another
+thread, or in `train_dataloader`, has no fetcher among its callers, and counts if the training loader holds it.
+"""
+
+import gc
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator
+from inspect import signature
+from types import FunctionType, ModuleType
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import torch
+from torch.utils.data import DataLoader
+
+from hedgerow.torch.callers import methods
+from hedgerow.torch.lines import Line
+from hedgerow.torch.positions import Pass, Position
+
+_LIGHTNING = "lightning.pytorch.", "pytorch_lightning."
+_LOOPS = tuple(f"{package}loops." for package in _LIGHTNING)
+_OWNERS = tuple(f"{package}{part}." for package in _LIGHTNING for part in ("core", "trainer"))
+_MOST_HELD = 20_000
+_MOST_MEMBERS = 1000
+
+
+class Ours:
+    """A dataset of hedgerow's."""
+
+    def _finds_its_place(self) -> bool:
+        """Whether a number of its items is a place that it can go to."""
+        return False
+
+
+class Feed:
+    def __init__(self, trainer: Any, position: Position) -> None:
+        self.trainer, self.position = trainer, position
+        self._thread = threading.get_ident()
+        self.lines: WeakKeyDictionary[object, Line] = WeakKeyDictionary()
+        """By the iterator of each loader with workers."""
+        self.unsure: WeakKeyDictionary[object, Line] = WeakKeyDictionary()
+        """Those of them that began in `train_dataloader`, perhaps only for a look."""
+        self._passes: dict[int, Pass] = {}
+        self._noted_for: object = None
+
+    @property
+    def _fetcher(self) -> Any:
+        return self.trainer.fit_loop._data_fetcher
+
+    @property
+    def loaders(self) -> list[Any]:
+        return list(self._fetcher.combined_loader.flattened)
+
+    def position_of(self, reader: object) -> Position | None:
+        """For a dataset or a loader with workers, as it begins a pass."""
+        if threading.get_ident() == self._thread:
+            is_fed = any(owner is self._fetcher for owner, _ in methods(_LOOPS))
+        else:
+            is_fed = self.trainer.training and any(each is reader for each in self._held())
+        if is_fed and (direct := self.direct()) is not None:
+            is_it = reader is direct or reader is self.trainer.train_dataloader
+            return self.position._replace(is_direct=True) if is_it else None
+        return self.position._replace(resumed=None) if is_fed else None
+
+    def is_being_made(self) -> bool:
+        """Whether the caller is `train_dataloader`."""
+        owner, frame = next(methods(_LOOPS), (None, None))
+        return owner is self.trainer.fit_loop and frame is not None and frame.f_code.co_name == "setup_data"
+
+    def direct(self) -> Ours | None:
+        """The dataset whose items are the steps, if there is one."""
+        if "dataloader_iter" in signature(self.trainer.lightning_module.training_step).parameters:
+            return None
+        loader = self.trainer.train_dataloader
+        is_plain = type(loader) is DataLoader or (
+            is_torchdatas(loader) and not hasattr(loader.dataset, "state_dict")
+        )
+        dataset = loader.dataset if is_plain else loader
+        return dataset if isinstance(dataset, Ours) and dataset._finds_its_place() else None
+
+    def holds_a_dataset(self) -> bool:
+        return any(issubclass(type(each), Ours) for each in self._held())
+
+    def note(self, dataset: Ours, began: Pass) -> None:
+        if self._noted_for is not self._fetcher:
+            self._noted_for, self._passes = self._fetcher, {}
+        if self.position.is_before_a_step or id(dataset) not in self._passes:
+            self._passes[id(dataset)] = began
+
+    def passes(self) -> list[Pass]:
+        """Where each dataset began in this epoch."""
+        while self.unsure:
+            iterator, line = self.unsure.popitem()
+            if any(each is iterator for each in self._held()):
+                self.lines[iterator] = line
+        own = list(self._passes.values()) if self._noted_for is self._fetcher else []
+        return own + [began for line in list(self.lines.values()) for began in line.passes()]
+
+    def end_epoch(self) -> None:
+        """A program may keep a pass for several epochs, and its workers may then begin datasets again."""
+        self._passes = {}
+        for line in list(self.lines.values()):
+            line.tell(line.brief._replace(time=time.monotonic_ns(), position=Position(*self.position[:2])))
+
+    def empty(self) -> None:
+        """Let the present pass give nothing, unless that would lose a batch of an iterator that goes on."""
+        ahead = getattr(self._fetcher, "batches", [])
+        if not (ahead and any(isinstance(loader, Iterator) for loader in self.loaders)):
+            ahead.clear()
+            self._fetcher.done = True
+
+    def _held(self) -> Iterator[object]:
+        """What the training loader refers to, nearest first, short of the model and the like, which hold anything."""
+        queue = deque([self.trainer.train_dataloader])
+        seen: dict[int, object] = {}
+        while queue and len(seen) < _MOST_HELD:
+            if id(each := queue.popleft()) in seen or _holds_anything(type(each)):
+                continue
+            seen[id(each)] = each
+            yield each
+            members = (each.__closure__ or ()) if type(each) is FunctionType else gc.get_referents(each)
+            queue.extend(filter(gc.is_tracked, members[:_MOST_MEMBERS]))
+
+
+def _holds_anything(kind: type) -> bool:
+    return issubclass(kind, type | ModuleType | torch.nn.Module) or any(
+        str(base.__module__).startswith(_OWNERS) for base in kind.__mro__
+    )
+
+
+def is_torchdatas(loader: object) -> bool:
+    return isinstance(loader, DataLoader) and type(loader).__module__.startswith("torchdata.")
+
+
+feeds: list[Feed] = []
+"""Those of the fits under way. A callback may run one inside another."""
