@@ -45,6 +45,7 @@ class Cut:
     over: frozenset[Put]
     moment: Moment
     withdraws: bool = False  # One that withdraws an id which has no row has no content.
+    by_revert: bool = False
 
 
 class Writing(NamedTuple):
@@ -53,19 +54,21 @@ class Writing(NamedTuple):
     put: Put
     moment: Moment
     how: str  # "write", "revert", "prefer" or "merge"
+    stands_for: frozenset["Writing"] = frozenset()  # the writes that a revert or `prefer` carries on
+    had_payload: bool = False  # whether a write corrected a row that has had one
 
 
 class Cell(NamedTuple):
     writings: frozenset[Writing] = frozenset()
     cuts: frozenset[Cut] = frozenset()
-    removed: Content = None  # what a replace starts from while nothing stands
-    taken_back: frozenset[Cut] = frozenset()  # cuts without content that were reverted
+    taken: "Cell | None" = None  # as it was when it last had the row that a restore starts from
+    taken_back: frozenset[Cut] = frozenset()  # withdrawals that were reverted
 
     def union(self, other: "Cell") -> "Cell":
         return Cell(
             self.writings | other.writings,
             self.cuts | other.cuts,
-            self.removed,
+            self.taken,
             self.taken_back | other.taken_back,
         )
 
@@ -101,7 +104,7 @@ def names(cell: Cell, content: Content) -> frozenset[Put]:
 
 def in_force(cell: Cell, content: Content) -> set[Cut]:
     """Law 3: a restore suspends a removal only while it stands."""
-    cuts = {cut for cut in cell.cuts if cut.content == content}
+    cuts = {cut for cut in cell.cuts - cell.taken_back if cut.content == content}
     return cuts.difference(*(put.over for put in names(cell, content)))
 
 
@@ -122,36 +125,67 @@ def is_withdrawn(cell: Cell) -> bool:
     return value(cell) is None and bool(withdrawals(cell))
 
 
+def _taken(cell: Cell) -> Cell | None:
+    return cell.taken if is_withdrawn(cell) else None
+
+
+def _last_shown(cell: Cell) -> Cell | None:
+    return _taken(cell) if value(cell) is None else cell._replace(taken=None)
+
+
 def start(cell: Cell) -> Content:
-    """What stands, or else what was removed."""
-    return cell.removed if value(cell) is None else value(cell)
+    """What stands, or else what a withdrawal took."""
+    return value(_last_shown(cell) or EMPTY)
 
 
-def merged(ours: Cell, theirs: Cell) -> Cell:
-    """If both sides have removed a row, the target keeps its own starting point."""
-    removed = [side.removed for side in (ours, theirs) if side != EMPTY and value(side) is None]
-    return ours.union(theirs)._replace(removed=next(iter(removed), value(ours)))
+def with_start(ours: Cell, theirs: Cell, merged: Cell) -> Cell:
+    """The target keeps its own starting point, unless the source had corrected or reverted the row that it loses."""
+    own, other = _last_shown(ours), _taken(theirs)
+    if (lost := value(ours)) is not None:
+        cuts = in_force(merged, lost)
+        is_corrected = other and names(ours, lost) & ({w.put for w in other.writings} - _live(other))
+        own = None if is_corrected or (cuts and all(cut.by_revert for cut in cuts)) else own
+    return merged._replace(taken=(own or other) if is_withdrawn(merged) else None)
 
 
-def remove(cell: Cell, content: Content, moment: Moment) -> Cell:
+def writes(cell: Cell) -> frozenset[Writing]:
+    """Those behind what stands."""
+    own = [writing for writing in cell.writings if writing.put in names(cell, value(cell))]
+    return frozenset(w for w in own if w.how == "write").union(*(w.stands_for for w in own))
+
+
+def _has_payload(content: Content) -> bool:
+    return type(content) is tuple and any(type(each) is tuple and each[0] == "payload" for each in content)
+
+
+def has_had_payload(cell: Cell) -> bool:
+    return _has_payload(start(cell)) or any(writing.had_payload for writing in writes(cell))
+
+
+def remove(
+    cell: Cell, content: Content, moment: Moment, withdraws: bool = False, by_revert: bool = False
+) -> Cell:
     if content is None:
         return cell
-    cut = Cut(content, names(cell, content), moment, bool(withdrawals(cell)))
-    return cell._replace(cuts=cell.cuts | {cut}, removed=content)
+    cut = Cut(content, names(cell, content), moment, withdraws or bool(withdrawals(cell)), by_revert)
+    return cell._replace(cuts=cell.cuts | {cut})
 
 
 def withdraw(cell: Cell, moment: Moment) -> Cell:
     cut = Cut(value(cell), names(cell, value(cell)), moment, withdraws=True)
-    return cell._replace(cuts=cell.cuts | {cut}, removed=start(cell))
+    return cell._replace(cuts=cell.cuts | {cut}, taken=_last_shown(cell))
 
 
-def put(cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool = False) -> Cell:
-    """Law 4: it is named by its content and what it supersedes."""
+def put(
+    cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool = False, of: Cell = EMPTY
+) -> Cell:
+    """Law 4: it is named by its content and what it supersedes. A revert or `prefer` takes that `of` another cell."""
     over: set[Put | Cut] = {writing.put for writing in cell.writings if writing.put.content == content}
     over.update(cut for cut in cell.cuts if cut.content == content)
     over.update(*(names(cell, rival) for rival in standing(cell)))
     made = _named(content, frozenset(over), not over and (is_plain or cell == EMPTY))
-    return cell._replace(writings=cell.writings | {Writing(made, moment, how)}, removed=None)
+    writing = Writing(made, moment, how, writes(of), how == "write" and has_had_payload(cell))
+    return cell._replace(writings=cell.writings | {writing}, taken=None)
 
 
 def write(cell: Cell, content: Content, replace: bool, moment: Moment, restore: bool = False) -> Cell:
@@ -164,35 +198,43 @@ def write(cell: Cell, content: Content, replace: bool, moment: Moment, restore: 
     return put(cell, content, moment, "write", is_plain=not replace)
 
 
-def _revert_withdrawal(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
+def _revert_withdrawal(cell: Cell, old: Cell, new: Cell, moment: Moment, is_held: bool) -> Cell:
     """Of a commit that found no row, and left none."""
     freed, made = withdrawals(old) - withdrawals(new), withdrawals(new) - withdrawals(old)
     if freed and not made:
         if value(cell) is not None:
             raise Refused
         return withdraw(cell, moment)
-    bare = {cut for cut in withdrawals(cell) & made if cut.content is None}
-    is_taken_back = bare and value(cell) is None and not freed
-    return cell._replace(taken_back=cell.taken_back | bare) if is_taken_back else cell
+    ended = {cut for cut in withdrawals(cell) & made if cut.content is None or withdrawals(cell) - made}
+    is_taken_back = ended and value(cell) is None and not (freed or is_held)
+    return cell._replace(taken_back=cell.taken_back | ended) if is_taken_back else cell
 
 
-def _is_withdrawn_since(cell: Cell, then: Cell) -> bool:
-    """A removal of the same row, made beside the reverted one, does not count."""
-    later = withdrawals(cell) - withdrawals(then) if value(cell) is None else set()
-    has_had_no_other_row = {w.put for w in cell.writings} <= {w.put for w in then.writings}
-    return any(cut.content is None or not (is_withdrawn(then) and has_had_no_other_row) for cut in later)
+def _has_changed_since(cell: Cell, then: Cell) -> bool:
+    """Though its content is the same."""
+    known = {writing.put for writing in then.writings}
+    if value(cell) is not None:
+        return known.isdisjoint(names(cell, value(cell)) | {writing.put for writing in writes(cell)})
+    puts = {writing.put for writing in cell.writings}
+    restored = {each.content for each in puts - known if each.over & in_force(then, each.content)}
+    lasting = (cell.cuts - then.cuts - cell.taken_back).difference(*(each.over for each in puts))
+    is_detached = any(cut.content in restored and not cut.by_revert for cut in lasting)
+    return is_detached or bool(withdrawals(cell) - withdrawals(then))
 
 
-def revert(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
+def revert(cell: Cell, old: Cell, new: Cell, moment: Moment, is_held: bool = False) -> Cell:
+    """It `is_held` if the branch has a withdrawal of the reverted merge by another route too."""
     before, after = value(old), value(new)
     if before is after is None and cell != EMPTY:
-        return _revert_withdrawal(cell, old, new, moment)
+        return _revert_withdrawal(cell, old, new, moment, is_held)
     if before == after or value(cell) == before:
         return cell
-    if value(cell) != after or _is_withdrawn_since(cell, new):
+    if value(cell) != after or _has_changed_since(cell, new) or is_held:
         raise Refused
-    cell = remove(cell, after, moment)
-    return cell if before is None else put(cell, before, moment, "revert")
+    if after is None:
+        cell = cell._replace(taken_back=cell.taken_back | withdrawals(new) - withdrawals(old))
+    cell = remove(cell, after, moment, is_withdrawn(old), by_revert=True)._replace(taken=_taken(old))
+    return cell if before is None else put(cell, before, moment, "revert", of=old)
 
 
 def _is_late(writing: Writing, cut: Cut, choose: Choose) -> bool:
@@ -227,7 +269,7 @@ def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
     return (
         len(standing(both)) > 1
         or not standing(both) <= {value(ours), value(theirs)}
-        or (value(ours) == value(theirs) != value(both))
+        or (None not in (value(ours), value(theirs)) and value(both) is None)
         or _revives(ours, theirs, both)
         or _revives(theirs, ours, both)
         or _loses_late_work(ours, theirs, both, choose)
@@ -236,16 +278,16 @@ def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
 
 
 def join(ours: Cell, theirs: Cell, moment: Moment) -> Cell:
-    both = merged(ours, theirs)
+    both = ours.union(theirs)
     if (_live(both), both.cuts) == (_live(ours), ours.cuts):
         return both
     return both.union(Cell(frozenset(Writing(name, moment, "merge") for name in _live(both))))
 
 
-def settle(both: Cell, winner: Content, moment: Moment) -> Cell:
+def settle(both: Cell, winner: Cell, moment: Moment) -> Cell:
     """What `prefer` makes of a contested cell."""
-    if winner is not None:
-        return both if standing(both) == {winner} else put(both, winner, moment, "prefer")
+    if (kept := value(winner)) is not None:
+        return both if standing(both) == {kept} else put(both, kept, moment, "prefer", of=winner)
     for content in standing(both):
-        both = remove(both, content, moment)._replace(removed=both.removed)
+        both = remove(both, content, moment, is_withdrawn(winner))
     return both

@@ -15,6 +15,7 @@ from .cells import EMPTY, Cell, Choose, Content, Moment, Race, value
 from .counts import Counts
 from .refusals import Refusals
 from .reverts import Commit, Due, History
+from .routes import Routes
 from .states import ROW, Block, Sample, Slot, State, Typed, payload_of, shown
 
 NOTHING = ""  # the id of an empty commit that every model has
@@ -70,7 +71,7 @@ def _every(run: Callable[[Choose], Iterator[Outcome]]) -> Iterator[Outcome]:
 
 def _would_lose_a_payload(winner: Cell, loser: Cell) -> bool:
     """`prefer` does not speak for a row that never had a payload, against one that has."""
-    had_payload = any(payload_of(writing.put.content) is not None for writing in winner.writings)
+    had_payload = cells.has_had_payload(winner)
     return value(winner) is not None and not had_payload and payload_of(value(loser)) is not None
 
 
@@ -112,8 +113,9 @@ class Draft:
             return False
         if value(theirs) in cells.standing(past.union(theirs)) or ours.knows(past):
             return False
-        is_taken = value(ours) != value(ours.union(theirs)) == value(theirs)
-        return is_taken and not cells.is_contested(ours, theirs, self.choose)
+        if cells.is_contested(ours, theirs, self.choose):
+            return self.change.prefer == "source" and value(ours) != value(theirs)
+        return value(ours) != value(ours.union(theirs)) == value(theirs)
 
     def _sample(self, block: Block) -> Sample:
         return self.samples.get(block, self.before[block])
@@ -146,18 +148,24 @@ class Draft:
         self.rule(block, slot, new, lambda cell: cells.write(cell, new, *how))
 
     def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
-        """A replace changes only the columns that it gives, of the row that is there or was removed."""
-        start: Any = (self.change.replace and cells.start(cell)) or ()
+        """A replace changes only the columns that it gives, of the row that is there or that it restores."""
+        start: Any = (cells.start(cell) if self.change.restore else self.change.replace and value(cell)) or ()
         return tuple(sorted(column for column in {**dict(start), **given}.items() if column[1] is not None))
 
-    def revert(self, old: State, new: State) -> None:
+    def revert(self, history: History, head: str, reverted: str) -> None:
+        old, new = history[history[reverted].parents[0]].state, history[reverted].state
         for block in new.differences(old):
             for slot, cell in new[block].items():
                 before, after = value(old[block].get(slot, EMPTY)), value(cell)
                 self.lacks_some |= before != after and not self.before[block].get(slot, EMPTY).knows(cell)
                 if slot == ROW or self._has_had(block, slot.payload):
                     undo = partial(
-                        cells.revert, old=old[block].get(slot, EMPTY), new=cell, moment=self.change.moment
+                        cells.revert,
+                        old=old[block].get(slot, EMPTY),
+                        new=cell,
+                        moment=self.change.moment,
+                        is_held=slot == ROW
+                        and bool(Routes(history, block).held_apart(head, reverted, reverted)),
                     )
                     self.rule(block, slot, before, undo)
                     if slot not in self._sample(block) and cell is not old[block].get(slot):  # for `detach`
@@ -168,28 +176,38 @@ class Draft:
         row = self._sample(block).get(ROW, EMPTY)
         return any(payload_of(writing.put.content) == payload for writing in row.writings)
 
-    def merge(self, merged: Commit) -> None:
+    def merge(self, history: History, head: str, other: str) -> None:
+        merged = history[other]
         self.source = source = merged.state
         for block in source.differences(self.before):
             for slot, theirs in source[block].items():
                 if self._is_behind_a_subset(block, slot, theirs, merged.wholes):
                     self.rivals.append(Rivals(block, slot.key, None, value(theirs)))
-                self.rule(block, slot, value(theirs), partial(self._join, block, slot, theirs))
+                routes = Routes(history, block)
+                renews = [
+                    slot == ROW and routes.is_renewed(*each)
+                    for each in ((head, other, False), (other, head, True))
+                ]
+                self.rule(block, slot, value(theirs), partial(self._join, block, slot, renews, theirs))
 
-    def _join(self, block: Block, slot: Slot, theirs: Cell, ours: Cell) -> Cell:
+    def _join(self, block: Block, slot: Slot, renews: Sequence[bool], theirs: Cell, ours: Cell) -> Cell:
+        ours, theirs = (
+            cells.withdraw(side, self.change.moment) if is_renewed else side
+            for side, is_renewed in zip((ours, theirs), renews, strict=True)
+        )
         if ours.holds(theirs):
             return ours
         self.overrules = max(
             self.overrules, rights.overrules(ours, theirs, self.change.moment, self.change.prefer)
         )
         if not cells.is_contested(ours, theirs, self.choose):
-            return cells.join(ours, theirs, self.change.moment)
+            return cells.with_start(ours, theirs, cells.join(ours, theirs, self.change.moment))
         if not self.change.prefer:
             raise cells.Refused
         winner, loser = (ours, theirs) if self.change.prefer == "into" else (theirs, ours)
         if slot == ROW and _would_lose_a_payload(winner, loser):
             raise cells.Refused
-        return cells.settle(cells.merged(ours, theirs), value(winner), self.change.moment)
+        return cells.with_start(ours, theirs, cells.settle(ours.union(theirs), winner, self.change.moment))
 
     def _types_clash(self, after: State) -> bool:
         """A column has one type, which hidden values do not hold. One that is only declared gives way to a merge."""
@@ -302,10 +320,9 @@ class Model:
             if other is None:
                 draft.write()
             elif change.kind == "revert":
-                reverted = self.commits[other]
-                draft.revert(self.commits[reverted.parents[0]].state, reverted.state)
+                draft.revert(self.commits, head, other)
             else:
-                draft.merge(self.commits[other])
+                draft.merge(self.commits, head, other)
                 if Refusals(self.commits, head, choose).cover(other):
                     return iter([Outcome("Conflict", was_reverted=True)])
             return draft.outcomes(self.commits, head, other)

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
-from .cells import EMPTY, Cell, Content, Cut, value
+from .cells import EMPTY, Cell, Content, Cut, standing, value
 from .states import ROW, Block, Sample, Slot, State, payload_of, shown
 
 UNDONE = ""
@@ -115,12 +115,25 @@ class History(dict[str, Commit]):
     def kept_out(self, head: str, source: str, after: State) -> dict[Block, dict[Slot, Due]]:
         """The source's cells that the reverts of merges which it lacks keep out."""
         ours, theirs, found = self[head], self[source], dict[Block, dict[Slot, Due]]()
-        lacked = {cut: each for each in ours.had.keys() - theirs.had.keys() for cut in ours.had[each].cuts}
-        for block in theirs.state.differences(after) if lacked else ():
+        reverts = ours.had.keys() - theirs.had.keys()
+        lacked = {cut: each for each in reverts for cut in ours.had[each].cuts}
+        undone = [
+            (each, merge)
+            for each in reverts
+            for merge, by in ours.had[each].merges.items()
+            if by == each == ours.standing.get(merge, each)
+        ]
+        for block in theirs.state.differences(after) if reverts else ():
             shows = shown(theirs.state[block])
             for slot, content in shows.items():
-                for cut in _lasting(after[block].get(slot, EMPTY), content) & lacked.keys():
-                    due = self._due(head, source, lacked[cut], block, slot)
+                result = after[block].get(slot, EMPTY)
+                causes = {lacked[cut] for cut in _lasting(result, content) & lacked.keys()}
+                for revert, merge in undone if value(result) != content else ():
+                    commits = source, head, self[merge].parents[0], merge
+                    if _came_undone(*(self[each].state[block].get(slot, EMPTY) for each in commits)):
+                        causes.add(revert)
+                for revert in causes:
+                    due = self._due(head, source, revert, block, slot)
                     dues = found.setdefault(block, {})
                     for each in shows if slot == ROW and _hides(after[block], content) else [slot]:
                         dues[each] = max(due, dues.get(each, due))
@@ -159,8 +172,16 @@ class History(dict[str, Commit]):
 
 def _lasting(cell: Cell, content: Content) -> set[Cut]:
     """A content's removals that nobody ever restored."""
-    cuts = {cut for cut in cell.cuts if cut.content == content}
+    cuts = {cut for cut in cell.cuts - cell.taken_back if cut.content == content}
     return cuts.difference(*(writing.put.over for writing in cell.writings))
+
+
+def _came_undone(theirs: Cell, ours: Cell, before: Cell, merged: Cell) -> bool:
+    """Whether a merge brought their content already superseded or removed, and nobody has written it since."""
+    content = value(theirs)
+    comes = [content == value(it) or content in standing(it.union(theirs)) for it in (ours, before, merged)]
+    puts = [{w.put for w in it.union(theirs).writings if w.put.content == content} for it in (ours, merged)]
+    return comes == [False, True, False] and value(before) != content and puts[0] <= puts[1]
 
 
 def _hides(sample: Sample, row: Content) -> bool:

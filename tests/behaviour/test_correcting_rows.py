@@ -127,7 +127,7 @@ def test_a_corrected_row_gains_no_column_of_its_neighbour(store, n, count):
     assert branch.import_rows({"id": ["c"], "note": [1]}).added == 1
 
 
-def test_a_row_that_a_merge_took_away_is_the_start_of_its_replacement(store, n):
+def test_a_row_that_a_merge_would_take_from_both_sides_is_kept_by_prefer(store, n):
     ours, theirs = store.create_branch(n.main), store.create_branch(n.job)
     first = ours.import_rows({"id": ["x"], "text": ["theirs"]})
     store.create_branch(n.other).import_rows({"id": ["x"], "text": ["theirs"]})
@@ -136,6 +136,6 @@ def test_a_row_that_a_merge_took_away_is_the_start_of_its_replacement(store, n):
         branch.import_rows({"id": ["x"], "text": ["ours"]})
     store.merge(n.other, n.job, prefer="source")
     store.merge(n.job, n.main, prefer="into")
-    assert store.snapshot(n.main).count() == 0
+    assert store.snapshot(n.main).count() == 1
     ours.import_rows({"id": ["x"], "lang": ["en"]}, replace=True)
     assert store.snapshot(n.main).get(["x"])["text"].to_pylist() == ["ours"]

@@ -158,13 +158,6 @@ def test_each_of_several_removes_is_reverted_and_redone_by_itself(store, n, main
     assert withdrawn(store, n.main) == ""
 
 
-def test_twin_removals_are_reverted_as_one(store, n, main, fork):
-    for job in n.one, n.two:
-        fork(job).remove(["a"])
-    first, _ = (store.merge(job, n.main) for job in (n.one, n.two))
-    assert store.revert(first.id, n.main).added == 1
-
-
 def test_many_ids_are_ruled_on_together(store, n, fork, main):
     many = [f"s{number}" for number in range(500)]
     store.revert(main.import_rows({"id": many[:200]}).id, n.main)

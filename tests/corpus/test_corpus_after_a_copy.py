@@ -71,4 +71,8 @@ def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_betwee
         else:
             last = stores.lab.revert((last if step == "undo" else stores.merged).id, "main")
     stores.send("v2", where)
-    assert stores.import_again("v2") == [["first"]] * 3
+    if story == "remove undo revert":  # That frees it, but a copy carries the undo as a restore.
+        received = ["first"] if is_sent_between else ["first", "one"]
+        assert stores.import_again("v2") == [["first", "one"], received, received]
+    else:
+        assert stores.import_again("v2") == [["first"]] * 3

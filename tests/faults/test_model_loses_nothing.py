@@ -55,7 +55,7 @@ def test_a_value_goes_only_if_the_winner_overruled_it_and_an_ancestor_changes_no
             if not is_contested:
                 commits.append(ours.child(cells.join(ours.cell, theirs.cell, moment), theirs, False))
             elif force:
-                settled = cells.settle(both, rng.choice((ours, theirs)).value, moment)
+                settled = cells.settle(both, rng.choice((ours, theirs)).cell, moment)
                 commits.append(ours.child(settled, theirs, True))
 
 

@@ -36,6 +36,14 @@ def removals(acts, value):
     return [act for act in acts if act.old == value and act.removes]
 
 
+def redone(then, now, change):
+    """The later writes of the value that a change gave, or else of the one that it took."""
+    old, new = change
+    return [
+        act for act in writes(now - then, old if new is None else new) if new is None or act.by == "write"
+    ]
+
+
 def unsuperseded_writes(acts, value):
     """Those that nobody has superseded for certain."""
     said = [act for act in acts if act.old == value and act.is_sure]

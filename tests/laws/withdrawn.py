@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from reverted_merges import lineage
+
 
 @dataclass(frozen=True, eq=False)
 class Withdrawal:
@@ -37,10 +39,10 @@ def note_remove(point, places):
     point.withdrawals |= {Withdrawal(place, place not in head.state.cells) for place in places}
 
 
-def note_undo(point, places, is_sure=True):
-    """A revert or `prefer` took these rows. That withdraws again what was once withdrawn."""
+def note_undo(point, places, is_sure=True, among=None):
+    """A revert or `prefer` took these rows. That withdraws an id again if it, or `among`, has a withdrawal."""
     for place in places:
-        if earlier := standing(point, place):
+        if earlier := standing(among or point, place):
             point.withdrawals |= {Withdrawal(place, is_sure=is_sure and any(it.is_sure for it in earlier))}
 
 
@@ -57,27 +59,61 @@ def without_a_row(commit):
 
 
 def note_revert(point):
-    [head], (freed, withdrew) = point.parents, without_a_row(point.undone)
+    [head], (freed, withdrew) = point.parents, without_a_row(undone := point.undone)
     gone = [place for place in head.state.cells if not place.column and place not in point.state.cells]
     note_undo(point, gone)
+    note_undo(point, gone, among=undone.parents[0])
+    note_undo(
+        point, [place for place in head.state.cells if point.at(place) != head.at(place)], is_sure=False
+    )
     note_remove(point, [place for place in freed if head.at(place)])
-    for place in withdrew - head.state.cells.keys():
-        made = standing(point.undone, place) - standing(point.undone.parents[0], place)
-        point.taken_back |= {it for it in standing(head, place) & made if it.found_no_row}
+    for place in (withdrew | point.state.cells.keys()) - head.state.cells.keys():
+        made = standing(head, place) & standing(undone, place) - standing(undone.parents[0], place)
+        others = standing(head, place) - made
+        if place in point.state.cells or any(each.is_sure for each in others):
+            ended = made
+        else:
+            ended = {each for each in made if each.found_no_row}
+        is_open = place not in point.state.cells and (
+            may_be_held_apart(head, undone, place) or (others and made - ended)
+        )
+        point.taken_back |= made if is_open else ended
+        point.withdrawals |= {Withdrawal(place, is_sure=False)} if is_open else set()
+
+
+def may_be_held_apart(side, merge, place):
+    """Whether a withdrawal that the merge brought is also in a commit of that side which lacks the merge."""
+    if len(merge.parents) != 2:
+        return False
+    brought = standing(merge, place) - standing(merge.parents[0], place)
+    routes = [side, *(parent for each in lineage(side) - lineage(merge) for parent in each.parents)]
+    return any(brought & each.withdrawals and merge not in lineage(each) for each in routes)
+
+
+def may_be_renewed(merge, place):
+    """Whether one side may have ended the other's withdrawal only by reverting a merge."""
+    for side, other in merge.parents, merge.parents[::-1]:
+        for undone in lineage(other) - lineage(side) if may_be_withdrawn(side, place) else ():
+            while undone := undone.undone:
+                if may_be_held_apart(side, undone, place):
+                    return True
+    return False
+
+
+def note_merge(point):
+    point.withdrawals |= {Withdrawal(it, is_sure=False) for it in point.acts if may_be_renewed(point, it)}
 
 
 def refusing_a_revert(head, undone):
-    """The ids that it would bring back though they were withdrawn since, or withdraw though they were given a row.
+    """The ids that it would bring back though another has withdrawn them, or withdraw though they were given a row.
 
-    Those that must refuse it, and those that may: a row that was written beside the commit can be a twin of its own.
+    Those that must refuse it, and those that may.
     """
     must, may = without_a_row(undone)[0] & head.state.cells.keys(), set()
     for place in undone.parents[0].state.cells.keys() - undone.state.cells.keys() - head.state.cells.keys():
-        if later := standing(head, place) - standing(undone, place):
-            writes = [act for act in head.at(place) - undone.at(place) if act.new is not None]
-            came_back = any(act.is_sure and undone.at(place) <= act.knew for act in writes)
-            if came_back or any(each.found_no_row for each in later) or not may_be_withdrawn(undone, place):
-                must.add(place)
-            elif writes or not is_withdrawn(undone, place):
-                may.add(place)
+        later = standing(head, place) - standing(undone, place)
+        if any(each.is_sure for each in later):
+            must.add(place)
+        elif later or may_be_held_apart(head, undone, place):
+            may.add(place)
     return must, may

@@ -6,7 +6,7 @@ from itertools import count, permutations
 
 import pyarrow as pa
 import withdrawn
-from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
+from acts import Act, is_late, may_be_late, may_stand, must_stand, redone, removals, untouched_writes, writes
 from before_subsets import forgotten, is_kept_out, may_be_kept_out
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
@@ -126,11 +126,15 @@ def work_of(act):
 
 
 def vanishes(head, source, place):
-    """Law 3: whether both sides hold a value that their union lacks. None if the acts leave that open."""
+    """Law 3: whether both sides hold a value, and their union none. None if the acts leave that open."""
     value, sides = head.state.cells.get(place), (head.at(place), source.at(place))
-    if value is None or value != source.state.cells.get(place):
+    other, acts = source.state.cells.get(place), sides[0] | sides[1]
+    if None in (value, other):
         return False
-    acts = sides[0] | sides[1]
+    if value != other:
+        if must_stand(acts, value) or must_stand(acts, other) or acts in sides:
+            return False
+        return None if may_stand(acts, value) or may_stand(acts, other) else True
     gone = {work_of(each) for act in acts if act.old == value and act.is_sure for each in act.knew}
     if not may_stand(acts, value) or gone.issuperset(map(work_of, writes(acts, value))):
         return True
@@ -201,7 +205,10 @@ class Witness:
         given = {place: row_value(row) for place, row in rows.items()}
         for place, row in rows.items() if replace else ():
             now = head.state.cells.get(place)
-            starts = [now] if now is not None else [act.old for act in point.at(place) if act.old is not None]
+            starts = [] if now is None else [now]
+            if restore and withdrawn.may_be_withdrawn(head, place):
+                starts = [act.old for act in point.at(place) if act.old is not None]
+                starts += [()] * any(act.by == "revert" for act in point.at(place))
             kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
             if not point:
                 given[place] = tuple(sorted(kept[0] + given[place]))
@@ -264,6 +271,13 @@ class Witness:
         now, wanted = head.state.cells, {place: old for place, (old, _) in changes.items()}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
         must, may = ({place.name for place in each} for each in withdrawn.refusing_a_revert(head, undone))
+        for place in (place for place, (_, new) in changes.items() if now.get(place) == new):
+            again = redone(undone.at(place), head.at(place), changes[place])
+            may |= {place.name} if again else set()
+            is_plain = all(
+                act.by in ("write", "remove") and act.is_sure for act in head.at(place) - undone.at(place)
+            )
+            must |= {place.name} if is_plain and any(undone.at(place) <= act.knew for act in again) else set()
         since |= must
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
@@ -298,6 +312,7 @@ class Witness:
             )
         settled = plain.named if prefer and not plain else set()
         point.acts = {place: head.at(place) | source.at(place) for place in head.acts | source.acts}
+        withdrawn.note_merge(point)
         require(
             point.state.cells.keys() <= point.acts.keys(), "a merge invents a value", point.outcome, point
         )
@@ -468,6 +483,7 @@ class Witness:
             is_lost = vanishes(head, source, place)
             are_apart = len(standing) > 1 and values[0] != values[1]
             are_apart |= bool(withdrawn.unseen(point, place) and standing.intersection(values))
+            are_apart |= values != (None, None) and withdrawn.may_be_renewed(point, place)
             if may_be_kept_out(head, source, place):
                 unexplained.discard(place.name)
             if is_kept_out(head, source, place):
@@ -497,6 +513,7 @@ class Witness:
         acts, seen = point.at(place), f"{place}: {ours} and {theirs} give {result}"
         require(result in (ours, theirs, None), "law 3: it shows what neither side shows", seen, point)
         require(ours != theirs or result == ours, "law 2: both sides lose their value", seen, point)
+        require(None in (ours, theirs) or result is not None, "law 3: it drops what both have", seen, point)
         require(not vanishes(head, source, place), "law 3: what would vanish is no conflict", seen, point)
         require(result is None or may_stand(acts, result), "law 6: it returns unrestored", seen, point)
         is_unseen = any(each.is_sure for each in withdrawn.unseen(point, place))

@@ -5,8 +5,11 @@ A `turn` is an operation's place in the store's journal. It matters only when a 
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from dataclasses import replace as changing
 from functools import cached_property
 from typing import NamedTuple
+
+import plain_routes
 
 from hedgerow import Conflict
 
@@ -30,6 +33,7 @@ class Removal:
     supersedes: frozenset
     turn: object
     withdraws: bool = False
+    by_revert: bool = False
 
 
 @dataclass(frozen=True)
@@ -38,14 +42,49 @@ class Cell:
     """Its revisions and removals."""
     written: frozenset = frozenset()
     """The (revision, turn) of each import or attach that added something."""
-    lost: frozenset = frozenset()
-    """The target's value at each merge of two values that left neither."""
     taken_back: frozenset = frozenset()
-    """The removals of `GONE` that were reverted."""
+    """The withdrawals that were reverted."""
+    carried_on: frozenset = frozenset()
+    """Each revision of a revert or a `prefer`, with that of a write which it stands for."""
+    had_payload: frozenset = frozenset()
+    """The revisions of writes that corrected a row which has had a payload."""
+    taken: "Cell | None" = field(default=None, compare=False)
+    """As it was when it last had the row that a restore starts from. That is each branch's own."""
 
     def __or__(self, other):
-        lost, taken_back = self.lost | other.lost, self.taken_back | other.taken_back
-        return Cell(self.said | other.said, self.written | other.written, lost, taken_back)
+        sets = "said", "written", "taken_back", "carried_on", "had_payload"
+        return changing(self, **{name: getattr(self, name) | getattr(other, name) for name in sets})
+
+    @property
+    def names(self):
+        return self.revisions & self.about(self.value)
+
+    @property
+    def writes(self):
+        """Those behind what stands."""
+        own = self.names & {revision for revision, _ in self.written}
+        return own | {write for revision, write in self.carried_on if revision in self.names}
+
+    @property
+    def start(self):
+        return self if self.standing else self.taken if self.is_withdrawn else None
+
+    def has_changed_back_since(self, then):
+        """Whether a later write gave it the value that it had then, or a later detach took that away again."""
+        if self.standing:
+            return then.said.isdisjoint(self.names | self.writes)
+        later = self.said - then.said
+        restored = {each.value for each in later if each.supersedes & then.removals}
+        lasting = (later & self.removals).difference(*(each.supersedes for each in self.said))
+        return any(each.value in restored and not (each.by_revert or each.withdraws) for each in lasting)
+
+    def start_after_merge(self, other, result):
+        theirs = other.taken if other.is_withdrawn else None
+        if not self.standing:
+            return self.start or theirs
+        cuts = [each for each in result.removals if each.value == self.value]
+        is_corrected = theirs and self.names & (theirs.said - theirs.revisions)
+        return theirs if is_corrected or (cuts and all(each.by_revert for each in cuts)) else self
 
     @cached_property
     def withdrawals(self):
@@ -56,13 +95,10 @@ class Cell:
         return not self.standing and bool(self.withdrawals)
 
     def withdrawn(self, turn):
-        return self.removed(self.value, turn, withdraws=True)
+        return changing(self.removed(self.value, turn, withdraws=True), taken=self.start)
 
     def is_withdrawn_since(self, then):
-        """A removal of the same row, made beside the reverted one, does not count."""
-        is_beside = then.is_withdrawn and not any(isinstance(it, Revision) for it in self.said - then.said)
-        later = self.withdrawals - then.withdrawals
-        return self.is_withdrawn and any(each.value is GONE or not is_beside for each in later)
+        return self.is_withdrawn and bool(self.withdrawals - then.withdrawals)
 
     def is_revived_by(self, other):
         """Law 2: an id comes back only through someone who saw its withdrawal."""
@@ -81,7 +117,9 @@ class Cell:
     def removals(self):
         """Those that no standing restore suspends (law 3)."""
         suspended = frozenset().union(*(each.supersedes for each in self.revisions))
-        return frozenset(each for each in self.said - suspended if isinstance(each, Removal))
+        return frozenset(
+            each for each in self.said - suspended - self.taken_back if isinstance(each, Removal)
+        )
 
     def keeps_out(self, value):
         return any(removal.value == value for removal in self.removals)
@@ -95,18 +133,19 @@ class Cell:
         [value] = self.standing or [GONE]
         return value
 
-    def removed(self, value, turn, withdraws=False):
+    def removed(self, value, turn, withdraws=False, by_revert=False):
         """Law 3: a restore suspends a withdrawal only until its row is taken again, by whatever."""
-        removal = Removal(
-            value, self.revisions & self.about(value), turn, withdraws or bool(self.withdrawals)
-        )
-        return self | Cell(frozenset([removal]))
+        over, withdraws = self.revisions & self.about(value), withdraws or bool(self.withdrawals)
+        return self | Cell(frozenset([Removal(value, over, turn, withdraws, by_revert)]))
 
-    def given(self, value, turn=None, is_plain=False):
-        """With this value in place of its rivals, and of its own removals."""
+    def given(self, value, turn=None, is_plain=False, writes=()):
+        """With this value in place of its rivals, and of its own removals. Without a turn, it stands for `writes`."""
         over = self.about(value) | {each for each in self.revisions if each.value in self.standing}
-        revision = Revision(value, over, not over and (is_plain or not self.said))
-        return self | Cell(frozenset([revision]), frozenset([] if turn is None else [(revision, turn)]))
+        made = frozenset([revision := Revision(value, over, not over and (is_plain or not self.said))])
+        if turn is None:
+            return self | Cell(made, carried_on=frozenset((revision, each) for each in writes))
+        had_one = self.start and (has_payload(self.start.value) or self.writes & self.had_payload)
+        return self | Cell(made, frozenset([(revision, turn)]), had_payload=made if had_one else frozenset())
 
     def would_lose_later_work(self, other):
         """Whether a removal would take a value that this side wrote after it, and that the other never left out."""
@@ -131,16 +170,16 @@ class Cell:
         standing = (self | other).standing
         is_new = not standing <= {self.value, other.value}
         is_late = self.would_lose_later_work(other) or other.would_lose_later_work(self)
-        vanishes = not standing and self.value == other.value and self.value is not GONE
+        vanishes = not standing and GONE not in (self.value, other.value)
         revives = self.is_revived_by(other) or other.is_revived_by(self)
         return len(standing) > 1 or is_new or is_late or vanishes or revives
 
     def settled_over(self, other, turn):
         both = self | other
         if self.value is not GONE:
-            return both if both.standing == {self.value} else both.given(self.value)
+            return both if both.standing == {self.value} else both.given(self.value, writes=self.writes)
         for value in both.standing:
-            both = both.removed(value, turn)
+            both = both.removed(value, turn, self.is_withdrawn)
         return both
 
 
@@ -158,15 +197,19 @@ def row_value(row):
 
 
 def has_payload(row):
-    return row is not GONE and "payload" in dict(row)
+    return isinstance(row, tuple) and "payload" in dict(row)
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class Content:
     cells: dict = field(default_factory=dict)
     """Place -> Cell. A row's value is its columns that are not null."""
     wholes: tuple = ()
     """The contents of the sources of its subsets, nearest first."""
+    parents: tuple = field(default=(), repr=False)
+    undone: "Content | None" = field(default=None, repr=False)
+    line: object = field(default_factory=object)
+    """The branch on which it was made. Whoever reverts merges must set it."""
 
     def cell(self, place):
         return self.cells.get(place) or Cell()
@@ -175,13 +218,16 @@ class Content:
         """The nearest that has this cell."""
         return next((each for each in self.wholes if place in each.cells), None)
 
-    def is_behind_a_subset(self, source, place):
+    def is_behind_a_subset(self, source, place, prefer):
         """Whether a merge from elsewhere offers what a subset's source had removed or replaced in a rejected row."""
         whole = self.whole_with(place)
         if not whole or place not in source.held or any(each is whole for each in source.wholes):
             return False
         past, ours, theirs = whole.cells[place], self.cell(place), source.cells[place]
-        comes = not ours.conflicts_with(theirs) and ours.value != (ours | theirs).value == theirs.value
+        if ours.conflicts_with(theirs):
+            comes = prefer == "source" and ours.value != theirs.value
+        else:
+            comes = ours.value != (ours | theirs).value == theirs.value
         return comes and not past.said <= ours.said and theirs.value not in (past | theirs).standing
 
     def subset(self, ids):
@@ -233,19 +279,16 @@ class Content:
         theirs = other.types()
         return any(len(types | theirs[column]) > 1 for column, types in self.types().items())
 
-    def _result(self, changed, clashes=()):
+    def _result(self, changed, clashes=(), *source, undone=None):
         """The new content, and the (id, producer, key) that conflict. A clash of types has no id."""
-        content = Content(self.cells | changed, self.wholes)
+        content = Content(self.cells | changed, self.wholes, (self, *source), undone)
         mixed = {(None, *name) for name, types in content.types().items() if len(types) > 1}
         return content, mixed | {place[:3] for place in clashes}
 
-    def corrected(self, id, columns):
-        """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
-        cell = self.cell(Place(id))
-        removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals} - {GONE}]
-        return {
-            row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
-        }
+    def corrected(self, id, columns, restore):
+        """What a replace makes of a row. It starts from the one that is there, or that it restores."""
+        start = (restore or id in self.rows) and self.cell(Place(id)).start
+        return dict(row_value(dict(start.value if start else ()) | columns))
 
     def imported(self, rows, replace, turn, restore=False):
         """The rows are whole."""
@@ -280,19 +323,24 @@ class Content:
 
     def merged(self, source, prefer, turn):
         changed, clashes = {}, set()
-        for place, theirs in source.cells.items():
-            ours = self.cell(place)
-            if self.is_behind_a_subset(source, place):
+        renewed = plain_routes.renewed(self, source, False), plain_routes.renewed(source, self, True)
+        for place in source.cells:
+            ours, theirs = (
+                side.cell(place).withdrawn(turn) if place in places else side.cell(place)
+                for side, places in zip((self, source), renewed, strict=True)
+            )
+            if self.is_behind_a_subset(source, place, prefer):
                 clashes.add(place)
             winner, loser = (ours, theirs) if prefer == "into" else (theirs, ours)
             if not ours.conflicts_with(theirs):
-                is_lost = (ours | theirs).value is GONE and GONE not in (ours.value, theirs.value)
-                changed[place] = ours | theirs | Cell(lost=frozenset([ours.value] * is_lost))
+                result = ours | theirs
             elif not prefer or (not place.producer and takes_a_payload(winner, loser)):
                 clashes.add(place)
+                continue
             else:
-                changed[place] = winner.settled_over(loser, turn)
-        return self._result(changed, clashes)
+                result = winner.settled_over(loser, turn)
+            changed[place] = changing(result, taken=ours.start_after_merge(theirs, result))
+        return self._result(changed, clashes, source)
 
     def reverted(self, before, after, turn):
         """After undoing the commit that turned `before` into `after`."""
@@ -300,21 +348,37 @@ class Content:
         for place in after.cells:
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
             old, new = before.cell(place).withdrawals, after.cells[place].withdrawals
+            is_held = (
+                len(after.parents) == 2 and new - old and plain_routes.held_apart(self, after, place, after)
+            )
             if was is made is GONE and cell.said:
                 if old > new and cell.value is not GONE:
                     clashes.add(place)
                 elif old > new:
                     changed[place] = cell.withdrawn(turn)
-                elif cell.value is GONE and old < new:
-                    changed[place] = cell | Cell(taken_back=frozenset((new - old) & cell.about(GONE)))
+                elif cell.value is GONE and old < new and not is_held:
+                    among = cell.said if cell.withdrawals - (new - old) else cell.about(GONE)
+                    changed[place] = cell | Cell(taken_back=among & (new - old))
             if was in (made, cell.value):
                 continue
-            if cell.value != made or cell.is_withdrawn_since(after.cells[place]):
+            then, earlier = after.cells[place], before.cell(place)
+            if (
+                cell.value != made
+                or cell.is_withdrawn_since(then)
+                or cell.has_changed_back_since(then)
+                or is_held
+            ):
                 clashes.add(place)
                 continue
-            cell = cell if made is GONE else cell.removed(made, turn)
-            changed[place] = cell if was is GONE else cell.given(was)
-        return self._result(changed, clashes)
+            if made is GONE:
+                cell |= Cell(taken_back=frozenset(new - old))
+            else:
+                cell = changing(
+                    cell.removed(made, turn, earlier.is_withdrawn, True),
+                    taken=earlier.taken if earlier.is_withdrawn else None,
+                )
+            changed[place] = cell if was is GONE else cell.given(was, writes=earlier.writes)
+        return self._result(changed, clashes, undone=after)
 
     def counts_since(self, old, is_merge):
         """What a commit has `added` and `removed`. A merge counts the hidden values that it brings as suppressed."""
@@ -345,7 +409,7 @@ class Content:
 
 def takes_a_payload(winner, loser):
     """Whether a row that never had a payload would displace one that has."""
-    never_had_one = not any(has_payload(each.value) for each in winner.said)
+    never_had_one = not (has_payload(winner.value) or winner.writes & winner.had_payload)
     return winner.value is not GONE and never_had_one and has_payload(loser.value)
 
 

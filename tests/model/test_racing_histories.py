@@ -242,7 +242,7 @@ def verify(store, n, steps, contents):
         assert snapshot.keys() == Counter(
             f"{producer}/{key}" for _, producer, key in content.values if producer
         )
-        contents[commit.id] = content
+        contents[commit.id], content.line = content, step.branch
 
     for step in steps:
         if not isinstance(step.answer, hedgerow.Commit):

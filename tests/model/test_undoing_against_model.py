@@ -13,7 +13,7 @@ from itertools import chain, permutations
 
 import pyarrow as pa
 import pytest
-from plain_model import GONE, Content, answer_of, row_value, without_nulls
+from plain_model import GONE, Content, answer_of, without_nulls
 from reverted_merges import concerns_a_merge, first_parents, may_refuse, refusing_reverts, reverted_sources
 
 import hedgerow
@@ -172,7 +172,7 @@ class History:
 
     def write_rows(self, name, rows, replace, restore=False):
         content = self.heads[name].content
-        whole = {id: self.corrected(name, id, row) if replace else row for id, row in rows.items()}
+        whole = {id: content.corrected(id, row, restore) if replace else row for id, row in rows.items()}
         self.told.append(f"{name}: import {rows} {replace=} {restore=}")
 
         def call(op_id):
@@ -185,19 +185,6 @@ class History:
                 call(None)
         elif commit := self.apply(name, call, *content.imported(whole, replace, self.turn, restore)):
             assert commit.unchanged == sum(content.rows.get(id) == row for id, row in whole.items())
-
-    def corrected(self, name, id, columns):
-        """The whole row. If several rows of this id were removed, a trial on a fork says which it starts from."""
-        head = self.heads[name]
-        choices = head.content.corrected(id, columns)
-        if len(choices) > 1:
-            trial = self.store.branch(self.new_branch(head))
-            trial.remove(list(head.content.ids))
-            commit = trial.import_rows(table_of({id: columns}), restore=True)
-            [row] = self.store.snapshot(commit.id).scan().read_all().to_pylist()
-            choices &= {row_value({key: row[key] for key in row if key != "id" and "/" not in key})}
-        [row] = choices
-        return dict(row)
 
     def write_keys(self, name, values, replace):
         content, columns = self.heads[name].content, {}
@@ -353,6 +340,7 @@ class History:
             assert self.store.snapshot(name).id == head.id
             return None
         assert isinstance(answer, Commit)
+        content.line = name
         self.heads[name] = point = Point(answer.id, content, (head, *merged))
         self.points.append(point)
         self.told[-1] += f" = {self.label(point)}"

@@ -85,6 +85,8 @@ def merged(ours, theirs):
         ), "law 8: nothing was written late"
     elif both == "returns":
         assert a.in_force and b.in_force, "law 8: nothing was kept out"
+    elif both == "vanishes":
+        assert a.content and b.content and not (a | b).standing, "law 8: nothing would be dropped"
     elif both == "revives":
         assert a.is_withdrawn() != b.is_withdrawn(), "law 8: no side has a row for a withdrawn id"
         assert (a | b).withdrawals() != (a if a.content else b).withdrawals(), (
@@ -94,6 +96,7 @@ def merged(ours, theirs):
         for side, other in (a, b), (b, a):
             if side.is_withdrawn() and both.content:
                 assert side.withdrawals() <= other.removals.keys(), "law 2: it comes back unseen"
+        assert both.content or not (a.content and b.content), "law 3: it drops what both sides have"
         assert both.content in (None, a.content, b.content), "law 3: it shows what neither side shows"
         assert rule(a, both, "merge", None) == both, "law 8: merging back does not end the same"
         if a.content not in (None, both.content):

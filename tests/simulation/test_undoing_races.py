@@ -54,6 +54,7 @@ class UndoingHistory(History):
         turn = Turn(*self.times[commit.op_id], commit.time)
         content = parents[0].explaining(commit, in_any_order(self._expected, commit, turn, *parents))
         self.models[commit.id], self.parents[commit.id] = content, commit.parents[0]
+        content.line = self.asked[commit.op_id][0].target
         cells = content.values.items()
         return {("p/k", id) if key else ("x", id): v if key else dict(v)["x"] for (id, _, key), v in cells}
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from copy import copy
 from functools import cached_property
 from itertools import islice
 
@@ -27,12 +28,20 @@ class Held:
         self.rows = self._asked = 0
         self._lost: dict[str, Commit] = {}
         self._merged: dict[str, Held] = {}
+        self._forgets_reverted = False
         self._store, self._prefix, self.exists = store, prefix, False
         with suppress(NotFound):
             self._snapshot = store.snapshot(branch)
             fields = (field for field in self._snapshot.schema if field.name.startswith(prefix))
             self.types = {field.name.removeprefix(prefix): field.type for field in fields}
             self.rows, self.exists = self._snapshot.count(), True
+
+    def without_reverted(self) -> Held:
+        """As a correction sees it, which takes nothing from a row that only a revert removed."""
+        held = copy(self)
+        held._forgets_reverted = True
+        held._whole = self._whole and self._whole.without_reverted()
+        return held
 
     def holds(self, column: str, wanted: list[str], beside: str) -> bool:
         """Whether a row has one of these values in the first column, and any in the second."""
@@ -92,7 +101,7 @@ class Held:
 
     def _listed(self, ids: Iterable[str], withdrawn: bool = False) -> Iterator[str]:
         for part in _in_parts(ids if self.exists else ()):
-            request = ListRemoved(self._snapshot.id, withdrawn=withdrawn)
+            request = ListRemoved(self._snapshot.id, withdrawn=withdrawn or self._forgets_reverted)
             yield from self._snapshot.session.fetch(request, pa.table({"id": part}))["id"].to_pylist()
 
     def withdrawn(self, ids: Iterable[str]) -> set[str]:

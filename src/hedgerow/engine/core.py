@@ -111,6 +111,8 @@ class Engine:
     reverted_merges: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     witnesses: Cache[int] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """What `notes.reverted` has found out about each reverted merge: its id, and a segment that its source saw."""
+    overlays: Cache[tuple[list[int], list[int]]] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
+    """The segments of revisions that `known_reverts` has found in each."""
     landmarks: Cache[str] = field(default_factory=lambda: Cache(_LANDMARKS_REMEMBERED))
     """What `lineage` has found behind the oldest line that a commit names."""
     declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))

@@ -5,7 +5,7 @@ of a 128-bit keyed hash. A producer's values claim a *word* of 64 neighbouring a
 producer and the word, the detail has a bit for each address, and the position is that of the first value.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -213,6 +213,11 @@ def run_starts(values: I64) -> I64:
     changes = np.ones(len(values), bool)
     np.not_equal(values[1:], values[:-1], out=changes[1:])
     return np.flatnonzero(changes)
+
+
+def joined(parts: Iterable[I64]) -> I64:
+    """The distinct numbers of them all, in order."""
+    return distinct(np.concatenate([np.zeros(0, np.int64), *parts]))
 
 
 def distinct(values: I64) -> I64:

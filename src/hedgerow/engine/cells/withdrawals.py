@@ -4,6 +4,7 @@ Formats 1 to 4 did not mark withdrawals. Each of their removals is one, unless i
 They noted a `remove` of a row that was gone already beside its cell, in a segment of `AGAIN_PRODUCER`.
 """
 
+import os
 from collections.abc import Collection
 from functools import partial
 
@@ -52,10 +53,10 @@ def _is_withdrawn(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
 
 
 async def beyond(ones: list[Step], others: list[Step], count: int) -> tuple[Mask, pa.Array]:
-    """Where the ones have withdrawals that the others lack, and encoded cells of just those."""
+    """Where the ones have withdrawals that the others lack, and encoded cells that only name those."""
 
     def work(one: Cell, other: Cell, _: Namer) -> tuple[int, bytes]:
-        removals = {name: one.removals[name] for name in sorted(one.withdrawals() - other.withdrawals())}
+        removals = {name: Removal(name, 0, True) for name in sorted(one.withdrawals() - other.withdrawals())}
         return bool(removals), stored_cells.encode(Cell({}, removals, frozenset()))
 
     ask = partial(rulings.for_each, work, ones, others, np.arange(count), count)
@@ -63,8 +64,16 @@ async def beyond(ones: list[Step], others: list[Step], count: int) -> tuple[Mask
     return has_more != 0, pa.array(cells, pa.binary())
 
 
-def steps_of(cells: pa.Array) -> list[Step]:
-    return [Step(np.arange(len(cells)), [Input("cell", cells)], lambda _, __, it: stored_cells.decode(it, 0))]
+def adding(cells: pa.Array) -> Step:
+    """The step that adds to each cell what `beyond` found."""
+    return Step(
+        np.arange(len(cells)), [Input("cell", cells)], lambda cell, _, it: stored_cells.decode(it, 0, cell)
+    )
+
+
+def renewing(at: I64) -> Step:
+    """The step that withdraws these ids anew."""
+    return Step(at, [], partial(_withdraw_again, os.urandom(NAME_BYTES), stored_cells.NOW))
 
 
 async def read_rows(engine: Engine, version: Version, found: Found, claims: Claims) -> list[Step]:
@@ -90,7 +99,7 @@ async def marked(
     marks = [Step(np.sort(np.concatenate(at)), [], partial(_mark, each)) for each, at in by_marks.items()]
     at = np.flatnonzero(is_revised)
     again = at[await _named_again(engine, version, claims.take(at))]
-    return [*steps, *marks, *([Step(again, [], _withdraw_again)] if len(again) else [])]
+    return [*steps, *marks, *([Step(again, [], partial(_withdraw_again, _AGAIN, 0))] if len(again) else [])]
 
 
 async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
@@ -98,11 +107,15 @@ async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
     entries = await engine.log.get(sorted(time for time in times if time > 0))
     headers = dict(zip(entries, await engine.segments.headers(entries.values()), strict=True))
     old = [number for number, header in headers.items() if header.version <= LAST_UNMARKED_FORMAT]
-    made_by = zip(old, await writers(engine, np.array(old, np.int64) << POSITION_BITS), strict=True)
-    return entries.keys() - {time for time, commit in made_by if not await _is_revert(engine, commit)}
+    return entries.keys() - await not_by_reverts(engine, old)
 
 
-async def _is_revert(engine: Engine, commit: object) -> bool:
+async def not_by_reverts(engine: Engine, times: Collection[int]) -> set[int]:
+    made_by = zip(times, await writers(engine, np.array(list(times), np.int64) << POSITION_BITS), strict=True)
+    return {time for time, commit in made_by if not await is_revert(engine, commit)}
+
+
+async def is_revert(engine: Engine, commit: object) -> bool:
     """Before format 4, only its default message shows that, or the note that it undid a merge."""
     if not isinstance(commit, Commit):
         return False
@@ -139,8 +152,8 @@ async def old_notes(engine: Engine, numbers: I64, states: I64) -> list[int]:
     return [number for number, each in entries.items() if each.producer == AGAIN_PRODUCER]
 
 
-def _withdraw_again(cell: Cell, _: Namer) -> Cell:
-    return Cell(cell.puts, {**cell.removals, _AGAIN: Removal(_AGAIN, 0, withdraws=True)}, cell.past)
+def _withdraw_again(name: bytes, time: int, cell: Cell, _: Namer) -> Cell:
+    return Cell(cell.puts, {**cell.removals, name: Removal(name, time, withdraws=True)}, cell.past)
 
 
 async def goes_back_to(engine: Engine, version: Version, format: int) -> bool:

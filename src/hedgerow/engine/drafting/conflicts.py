@@ -101,13 +101,14 @@ class Conflicts:
             "revives": "was withdrawn on one side, and the other has a row for it; `prefer` keeps that side's state",
             "late": "was removed on one side, and written on the other since; `prefer` keeps that side's state",
             "returns": "would get back what both sides keep out; `prefer` keeps that side's state",
-            "vanishes": "would go though both sides have it, since each has superseded the other's; `prefer` keeps it",
+            "vanishes": "would go though both sides have it, since each has superseded or removed the other's; "
+            "`prefer` keeps that side's",
             "forgotten": f"was removed {_BEFORE_A_SUBSET}",
             "outdated": f"was replaced {_BEFORE_A_SUBSET}",
             "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
             "restore it on the branch that the subset was made from, and make the subset again",
             "withdrawn since": "was withdrawn since that commit; revert the later removal first, "
-            "or use import_rows with restore=True",
+            "or restore the row with import_rows and restore=True, revert, and remove it again",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -121,6 +121,8 @@ class Draft:
         """The types that an undo or a merge sets, whatever the columns have now. None frees one."""
         self.source_id: Pointer = ""
         """What a merge takes in."""
+        self.renewed: tuple[list[Claims], list[Claims]] = [], []
+        """The ids whose withdrawals a merge renews, for its target and for its source."""
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
         self.changed: set[str] = set()
@@ -165,6 +167,7 @@ class Draft:
         """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
         part = Draft(self.attempt, self.branch, self.target, self.fence)
         part.conflicts, part.source_id, part.order = self.conflicts, self.source_id, self.order
+        part.renewed = self.renewed
         return part
 
     def include(self, part: "Draft") -> None:

@@ -75,7 +75,7 @@ async def check_import(
     async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
         columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
         steps = await withdrawals.read_rows(engine, whole, past, own := claims.take(which))
-        is_out = await _ask(refuses, steps, row_revisions.offered(columns).steps, len(which)) != 0
+        is_out = await ask_steps(refuses, steps, row_revisions.offered(columns).steps, len(which)) != 0
         sides = Rows(draft.target, ours.take(which)), Rows(whole, past)
         is_out &= await ask_rows(engine, own, lacks, *sides, np.arange(len(which))) != 0
         listed = past.take(np.flatnonzero(is_out)[: draft.conflicts.room])
@@ -122,7 +122,7 @@ async def check_keys(draft: Draft, claims: Claims, ours: Found, payloads: Mappin
 
 
 async def check_rows(
-    draft: Draft, claims: Claims, at: I64, ours: Found, source: Version, theirs: Found
+    draft: Draft, claims: Claims, at: I64, ours: Found, source: Version, theirs: Found, policy: Policy
 ) -> None:
     """For those of a merge's ids that lie at these indexes."""
     engine, is_new = draft.engine, (ours.rows | ours.revisions) == 0
@@ -132,12 +132,20 @@ async def check_rows(
         if commit in await forgotten.sources(engine, draft.source_id):
             is_asked &= is_new[which] & (past.rows == 0)
         sides = Rows(whole, past), Rows(source, theirs.take(which)), Rows(draft.target, ours.take(which))
-        fates = await _fates(partial(ask_rows, engine, claims.take(which)), sides, is_asked, is_new[which])
+        fates = await _fates(
+            partial(ask_rows, engine, claims.take(which)), sides, is_asked, is_new[which], policy
+        )
         _refuse(draft, None, None, fates, theirs.rows[which], past.revisions, theirs.rows[which])
 
 
 async def check_values(
-    draft: Draft, wholes: list[Version], source: Version, producer: str, rows: I64, offered: Mapping[str, I64]
+    draft: Draft,
+    wholes: list[Version],
+    source: Version,
+    producer: str,
+    rows: I64,
+    offered: Mapping[str, I64],
+    policy: Policy,
 ) -> None:
     """By key, a merge's source has values for these of its rows at the addresses `offered`, or 0."""
     engine, left = draft.engine, dict(offered)
@@ -155,7 +163,7 @@ async def check_values(
             is_asked &= (past.stored != theirs) & (past.stored != ours[key].stored)
             sides = past, Values(source, rows, theirs), ours[key]
             ask = partial(ask_values, engine, producer, key)
-            if (fates := await _fates(ask, sides, is_asked, ours[key].stored == 0)).any():
+            if (fates := await _fates(ask, sides, is_asked, ours[key].stored == 0, policy)).any():
                 origins = [
                     await value_revisions.origins(engine.segments, key, each * (fates != 0))
                     for each in (past.stored, theirs)
@@ -164,13 +172,18 @@ async def check_values(
 
 
 async def _fates(
-    ask: Callable[[Question, S, S, I64], Awaitable[I64]], sides: tuple[S, S, S], is_asked: Mask, is_new: Mask
+    ask: Callable[[Question, S, S, I64], Awaitable[I64]],
+    sides: tuple[S, S, S],
+    is_asked: Mask,
+    is_new: Mask,
+    policy: Policy,
 ) -> I64:
     """What the subset's source would make of each offer that the merge takes, unless the target has that past."""
     (whole, source, target), fates = sides, np.zeros(len(is_asked), np.int64)
     if is_asked.any():
         fates[is_asked] = await ask(_fate, whole, source, np.flatnonzero(is_asked))
-    for question, other in (_takes, source), (lacks, whole):
+    questions: list[tuple[Question, S]] = [(partial(_takes, policy), source), (lacks, whole)]
+    for question, other in questions:
         if len(at := np.flatnonzero(fates * ~is_new)):
             fates[at] *= await ask(question, target, other, at)
     return fates
@@ -185,8 +198,8 @@ def _fate(mine: Cell, other: Cell, _: Namer) -> int:
     return _REMOVED if both.keeping_out(content) else _REPLACED
 
 
-def _takes(mine: Cell, other: Cell, name: Namer) -> bool:
-    cell = merge_rules.rule(mine, other, "merge", Occasion(stored_cells.NOW, b"", name))
+def _takes(policy: Policy, mine: Cell, other: Cell, name: Namer) -> bool:
+    cell = merge_rules.rule(mine, other, policy, Occasion(stored_cells.NOW, b"", name))
     is_theirs = isinstance(cell, Cell) and are_equal(cell.content, other.content)
     return is_theirs and not are_equal(mine.content, other.content)
 
@@ -197,7 +210,7 @@ def lacks(mine: Cell, other: Cell, _: Namer) -> bool:
     return not (has_puts and other.removals.keys() <= mine.removals.keys())
 
 
-async def _ask(question: Question, one: list[Step], other: list[Step], count: int) -> I64:
+async def ask_steps(question: Question, one: list[Step], other: list[Step], count: int) -> I64:
     def work(mine: Cell, theirs: Cell, name: Namer) -> tuple[int, bytes]:
         return question(mine, theirs, name), _NO_CELL
 
@@ -213,7 +226,7 @@ async def ask_rows(
         await withdrawals.read_rows(engine, side.version, side.found.take(at), claims.take(at))
         for side in (one, other)
     ]
-    return await _ask(question, mine, theirs, len(at))
+    return await ask_steps(question, mine, theirs, len(at))
 
 
 async def ask_values(
@@ -227,7 +240,7 @@ async def ask_values(
             await dating.of_values(engine, side.version, steps, producer, key, side.anchors[at[group]])
             for side, steps in zip((one, other), await value_revisions.steps(engine, key, *pair), strict=True)
         ]
-        answers[group] = await _ask(question, mine, theirs, len(group))
+        answers[group] = await ask_steps(question, mine, theirs, len(group))
     return answers
 
 

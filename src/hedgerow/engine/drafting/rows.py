@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 
 from hedgerow import values
@@ -14,7 +15,8 @@ from hedgerow.engine.cells import dating, lookup, old_rows, reruns, row_revision
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors, RowRevisions, has_payload
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import column_types, forgotten, overruling, revivals, suppressed
+from hedgerow.engine.drafting import column_types, forgotten, overruling, revivals, suppressed, tracing
+from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import ROW, Draft
 from hedgerow.engine.drafting.forgotten import Past
@@ -60,7 +62,7 @@ class Offer(NamedTuple):
     shown_in: Version | None = None
     """Where a revert's rows come from."""
     cells: pa.Array | None = None
-    """Encoded cells that are offered in place of those that are stored."""
+    """Encoded cells with the withdrawals that a revert offers."""
 
     def take(self, which: I64) -> "Offer":
         table = None if self.table is None else self.table.take(which)
@@ -88,7 +90,7 @@ async def join(
     at = np.arange(len(ours.rows)) if among is None else among
     past = Past(ours, [])
     if offer.source:
-        await revivals.check_rows(draft, offer.claims, at, ours, offer.source, offer.stored)
+        await revivals.check_rows(draft, offer.claims, at, ours, offer.source, offer.stored, policy)
     else:
         wanted = np.zeros(len(ours.rows), bool)
         wanted[at] = offer.present()[at]
@@ -261,13 +263,18 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
     else:
         there = row_revisions.offered(arrays(offer.table))
     if offer.cells is not None:
-        there = there._replace(steps=withdrawals.steps_of(offer.cells))
+        there = there._replace(steps=[*there.steps, withdrawals.adding(offer.cells)])
     sides, offered_rows = [here.steps, there.steps], offer.stored.rows if offer.table is None else offer.table
     for version in draft.target, *(whole for whole, _ in past.recalled):
         sides[0] = await _with_old_facts(draft, version, sides[0], ours, offer.claims, offered_rows)
     if offer.source:
         sides[1] = await _with_old_facts(draft, offer.source, sides[1], offer.stored, offer.claims, ours.rows)
-    args = *sides, policy, _are_merged(policy, here, there)
+    for side, renewed in enumerate(draft.renewed):
+        if renewed and len(
+            at := np.flatnonzero(np.isin(_hashes(offer.claims), _hashes(Claims.of_all(renewed))))
+        ):
+            sides[side] = [*sides[side], withdrawals.renewing(at)]
+    args = *sides, policy, await _are_merged(draft, offer, policy, here, there)
     ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
     for _, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         ruled.takes_theirs[at] |= ruled.keeps_ours[at]
@@ -328,22 +335,28 @@ def _with_new_places(draft: Draft, decision: _Decision, is_kept: Mask) -> _Decis
     return decision._replace(ruled=ruled, is_changed=decision.is_changed | is_kept)
 
 
-def _are_merged(policy: Policy, here: RowRevisions, there: RowRevisions) -> Mask:
+def _hashes(claims: Claims) -> npt.NDArray[np.void]:
+    return np.stack([claims.keys, claims.details], axis=1).view("V16")[:, 0]
+
+
+async def _are_merged(
+    draft: Draft, offer: Offer, policy: Policy, here: RowRevisions, there: RowRevisions
+) -> Mask:
     """`prefer` does not speak for a row that never had a payload, against one that has."""
-    if policy not in ("into", "source"):
+    if not offer.source or policy == "merge":
         return np.zeros(len(here.payloads), bool)
-    preferred, other = (here, there) if policy == "into" else (there, here)
-    return np.array(
-        [
-            own is not None
-            and payload is not None
-            and has_payload(payload)
-            and not any(map(has_payload, anchors))
-            for own, anchors, payload in zip(
-                preferred.payloads, preferred.anchors, other.payloads, strict=True
-            )
-        ]
+    version, preferred, other = (
+        (draft.target, here, there) if policy == "into" else (offer.source, there, here)
     )
+    pairs = zip(preferred.payloads, other.payloads, strict=True)
+    found = np.array(
+        [bool(own and rival and has_payload(rival) and not has_payload(own)) for own, rival in pairs]
+    )
+    if len(at := np.flatnonzero(found)):
+        found[await tracing.had_payload(draft.attempt, RowCells(draft.engine, offer.claims), version, at)] = (
+            False
+        )
+    return found
 
 
 def _refuse_whole(draft: Draft, why: Refusal, rows: I64, ours: Found, theirs: Found) -> None:

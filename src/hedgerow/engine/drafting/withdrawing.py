@@ -1,17 +1,21 @@
 """Withdrawals that take no row, since it was gone already. Reverts and merges heed them as they do the others."""
 
 import numpy as np
+import pyarrow as pa
 
 from hedgerow.engine.cells import lookup, withdrawals
 from hedgerow.engine.cells.withdrawals import LAST_UNMARKED_FORMAT, TAKEN_BACK
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import rows
+from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows, ask_rows
 from hedgerow.engine.graph.version import Difference, Version
-from hedgerow.engine.rules import merge_rules
+from hedgerow.engine.history import routes
+from hedgerow.engine.rules import merge_rules, questions
 from hedgerow.engine.rules.merge_rules import Policy
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, joined
+from hedgerow.format.pack import StoredCommit
 from hedgerow.format.segment import MAX_ROWS
 from hedgerow.format.states import LIVE, SEEN
 
@@ -28,7 +32,38 @@ async def since(engine: Engine, claims: Claims, after: Rows, now: Rows) -> Mask:
     return found
 
 
-async def revert(draft: Draft, claims: Claims, before: Version, after: Version) -> tuple[I64, I64]:
+async def held_apart(
+    draft: Draft, commit: StoredCommit, claims: Claims, before: Version, after: Version, at: I64
+) -> I64:
+    """Those of these ids that a merge withdrew, by a withdrawal which the branch has by another route too."""
+    if len(commit.parents) == 1:
+        return at[:0]
+    brought = await ask_times(RowCells(draft.engine, claims), questions.withdrawals_beyond, after, before, at)
+    head = draft.attempt.branch(draft.branch)[0].head
+    return joined(
+        brought[time] for time in await routes.held_apart(draft.attempt, head, commit, brought, commit)
+    )
+
+
+async def offered(
+    engine: Engine, claims: Claims, before: Rows, after: Rows, returns: bool
+) -> pa.Array | None:
+    """The withdrawals that a revert takes back if it `returns` removed rows, and else those that it goes back to."""
+    found = (
+        before.found
+        if returns
+        else before.found._replace(revisions=before.found.revisions * (before.found.rows == 0))
+    )
+    if not (len(found.rows) if returns else found.revisions.any()):
+        return None
+    were = await withdrawals.read_rows(engine, before.version, found, claims)
+    sides = (await withdrawals.read_rows(engine, *after, claims), were) if returns else (were, [])
+    return (await withdrawals.beyond(*sides, len(found.rows)))[1]
+
+
+async def revert(
+    draft: Draft, commit: StoredCommit, claims: Claims, before: Version, after: Version
+) -> tuple[I64, I64]:
     """For those of these ids that had no row before a commit or after it, undo what it withdrew or freed.
 
     Returns the rows that were given to freed ids since, and the revisions that had withdrawn those.
@@ -46,11 +81,13 @@ async def revert(draft: Draft, claims: Claims, before: Version, after: Version) 
     is_freed, _ = await withdrawals.beyond(were, became, len(at))
     is_withdrawn, made = await withdrawals.beyond(became, were, len(at))
     again = is_freed & ~is_withdrawn
+    is_withdrawn[await held_apart(draft, commit, claims, before, after, np.flatnonzero(is_withdrawn))] = False
+    nothing = lookup.Found(*np.zeros((2, len(at)), np.int64))
     policies: dict[Policy, Mask] = {"withdraw": again, "unwithdraw": is_withdrawn & ~is_freed}
     matches = await lookup.probe_live(engine, claims, draft.target)
     for policy, mask in policies.items():
         if len(which := np.flatnonzero(mask & (now.rows == 0))):
-            await rows.join(draft, rows.Offer(claims, new, cells=made), policy, matches, which)
+            await rows.join(draft, rows.Offer(claims, nothing, cells=made), policy, matches, which)
     shown = again & (now.rows != 0)
     return now.rows[shown], old.revisions[shown]
 
@@ -64,13 +101,15 @@ async def revert_old_notes(draft: Draft, before: Version, after: Version) -> Non
         draft.supersede(only_if=await TAKEN_BACK.turn(draft.target, name, is_on, draft.notes))
 
 
-async def merge_old_notes(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
-    """Rule on the ids that the source's notes name, unless the merge brings their revisions and so has done that."""
+async def merge_unrevised(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
+    """Rule on the ids that the source renews or its old notes name, unless the merge brings their revisions."""
     engine = draft.engine
-    if not (notes := await _old_notes(engine, source, difference)):
+    if not ((notes := await _old_notes(engine, source, difference)) or draft.renewed[1]):
         return
     entries = await engine.segments.entries(notes)
-    named = Claims.of_all([await engine.segments.claims(each) for each in entries.values()])
+    named = Claims.of_all(
+        draft.renewed[1] + [await engine.segments.claims(each) for each in entries.values()]
+    )
     _, firsts = np.unique(np.stack([named.keys, named.details]), axis=1, return_index=True)
     for start in range(0, len(firsts), MAX_ROWS):
         claims = named.take(firsts[start : start + MAX_ROWS])

@@ -1,40 +1,40 @@
 """Counting the rows and values of a merge's source that a reverted merge keeps out.
 
 The target has seen that work, so the merge itself passes over it. This starts from the other end: from each revert of a
-merge that the target has and the source lacks, wherever it was made. Of the cells that it changed, those count which
-the source shows, which it still keeps out, and which did not reach the source through the reverted merge.
+merge that the target has and the source lacks, wherever it was made. A cell that the source shows counts if
+the revert removed it, or the reverted merge brought it already undone, unless it reached the source through that merge.
 So whichever sources `reverted` lets in, nothing is left out unseen.
 """
 
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from functools import partial
 
 import numpy as np
-import pyarrow as pa
 
 from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions
-from hedgerow.engine.core import Engine
+from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.drafting import moves
-from hedgerow.engine.drafting.draft import ROW, Draft
+from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, answers, ask, ask_times
+from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import descent
 from hedgerow.engine.merging.revert_reach import Reach
-from hedgerow.engine.notes import known_reverts, repeats
-from hedgerow.engine.notes.known_reverts import Revert
-from hedgerow.engine.rules import rulings, timings
+from hedgerow.engine.notes import repeats
+from hedgerow.engine.notes.known_reverts import Revert, Undone
+from hedgerow.engine.rules import questions, rulings, timings
 from hedgerow.engine.rules.merge_rules import Policy
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct, joined
+from hedgerow.format.notes import STANDING
 from hedgerow.format.pack import Pointer
-from hedgerow.util.tasks import offload
 
 
-async def count(draft: Draft, source_id: Pointer, source: Version, policy: Policy) -> None:
+async def count(
+    draft: Draft, source_id: Pointer, source: Version, policy: Policy, reverts: list[Revert]
+) -> None:
     """Do this last, so that nothing is counted twice."""
     engine = draft.engine
-    if not (reverts := await known_reverts.beyond(draft.attempt, draft.target, source)):
+    if not reverts:
         return
     last_change = await descent.last_change(engine, source_id)
     assert last_change
@@ -47,74 +47,6 @@ async def count(draft: Draft, source_id: Pointer, source: Version, policy: Polic
     ]
     for op_id in await _Search(draft, source_id, source, policy, reverts).count() if reverts else ():
         await repeats.note_counted(draft, work_id, work, op_id)
-
-
-class _Rows(NamedTuple):
-    engine: Engine
-    claims: Claims
-
-    @property
-    def column(self) -> str:
-        return ROW
-
-    async def find(self, version: Version, at: I64) -> I64:
-        return (await self._find(version, at)).rows
-
-    async def names(self, stored: I64) -> pa.Array:
-        return (await row_revisions.names_at(self.engine.segments, stored))[0]
-
-    async def steps(self, target: Version, source: Version, at: I64) -> AsyncIterator["_Steps"]:
-        found, sides = [await self._find(version, at) for version in (target, source)], []
-        for version, each in zip((target, source), found, strict=True):
-            sides.append(await dating.read_rows(self.engine, version, each, self.claims.take(at)))
-        yield _Steps(at, sides[0], sides[1], found[0].revisions)
-
-    async def _find(self, version: Version, at: I64) -> lookup.Found:
-        matches = await lookup.probe_live(self.engine, self.claims.take(at), version)
-        return await lookup.find(version, matches, len(at))
-
-
-class _Values(NamedTuple):
-    engine: Engine
-    producer: str
-    key: str
-    version: Version
-    rows: I64
-    """Rows which that version shows."""
-
-    @property
-    def column(self) -> str:
-        return key_column(self.producer, self.key)
-
-    async def find(self, version: Version, at: I64) -> I64:
-        _, stored = await self._find(version, at)
-        return stored * await self.engine.segments.have_values(stored)
-
-    async def names(self, stored: I64) -> pa.Array:
-        return await value_revisions.names_at(self.engine.segments, self.key, stored)
-
-    async def steps(self, target: Version, source: Version, at: I64) -> AsyncIterator["_Steps"]:
-        engine, key = self.engine, self.key
-        (anchors, ours), (_, theirs) = await self._find(target, at), await self._find(source, at)
-        async for group, here, there in value_revisions.read_pairs(engine.segments, key, ours, theirs):
-            mine, others = await value_revisions.steps(engine, key, here, there)
-            mine = await dating.of_values(engine, target, mine, self.producer, key, anchors[group])
-            others = await dating.of_values(engine, source, others, self.producer, key, self.rows[at[group]])
-            yield _Steps(at[group], mine, others, here.stored)
-
-    async def _find(self, version: Version, at: I64) -> tuple[I64, I64]:
-        """A version's anchors for these rows, and where its revisions are stored."""
-        anchors = await row_revisions.translate(self.engine, self.rows[at], self.version, version)
-        args = self.engine, version, self.producer, [self.key], anchors
-        return anchors, (await lookup.find_values(*args, with_removals=True))[self.key]
-
-
-class _Steps(NamedTuple):
-    at: I64
-    ours: list[Step]
-    theirs: list[Step]
-    stored: I64
-    """Where the target's revisions are."""
 
 
 @dataclass
@@ -134,16 +66,16 @@ class _Search:
                 if len(left_out := stored[at[await self._came_directly(revert, cells, at, stored[at])]]):
                     op_ids.add(revert.commit.op_id)
                     draft.suppress_once(cells.column, left_out)
-                    if isinstance(cells, _Rows):
+                    if isinstance(cells, RowCells):
                         await self._count_hidden_keys(left_out)
         return sorted(op_ids)
 
-    async def _in_reach(self) -> AsyncIterator[tuple[_Rows | _Values, int]]:
+    async def _in_reach(self) -> AsyncIterator[tuple[Cells, int]]:
         """The cells that may be kept out, and how many, less the values whose rows the source does not show."""
         engine, source = self.draft.engine, self.source
         reach = Reach(engine, source, self.draft.target, await self.draft.so_far())
         for segment, positions in await reach.rows(self.reverts):
-            yield _Rows(engine, (await engine.segments.claims(segment)).take(positions)), len(positions)
+            yield RowCells(engine, (await engine.segments.claims(segment)).take(positions)), len(positions)
         for segment, keys in await reach.values(self.reverts):
             assert segment.producer
             rows = claimed_addresses(segment.producer, await engine.segments.claims(segment))
@@ -151,23 +83,39 @@ class _Search:
                 rows[moved] = (await lookup.find_again(engine, rows[moved], source))[1][0].rows
             rows = distinct(rows[rows != 0])
             for key in keys if len(rows) else ():
-                yield _Values(engine, segment.producer, key, source, rows), len(rows)
+                yield ValueCells(engine, segment.producer, key, source, rows), len(rows)
 
-    async def _kept_out(self, cells: _Rows | _Values, at: I64) -> AsyncIterator[tuple[Revert, I64]]:
-        found: dict[int, list[I64]] = {}
-        writers = {number: n for n, each in enumerate(self.reverts) for number in each.written}
-        if len(at):
-            async for which, ours, theirs, stored in cells.steps(self.draft.target, self.source, at):
-                args = ours, theirs, self.policy, len(which)
-                kept_out = await offload(len(which) * rulings.WORK_BYTES, timings.keeping_out, *args)
-                for times, group in kept_out.items():
-                    for writer in {writers[time] for time in times if time in writers}:
-                        await self.draft.watch(distinct(stored[group] >> POSITION_BITS))
-                        found.setdefault(writer, []).append(which[group])
-        for writer, parts in found.items():
-            yield self.reverts[writer], np.sort(np.concatenate(parts))
+    async def _kept_out(self, cells: Cells, at: I64) -> AsyncIterator[tuple[Revert, I64]]:
+        target, source = self.draft.target, self.source
+        removed = await ask_times(cells, partial(timings.keeping_out, self.policy), target, source, at)
+        may_be_undone = any(each.overlays for revert in self.reverts for each in revert.undone)
+        lacked = await ask(cells, questions.has_undone, target, source, at if may_be_undone else at[:0])
+        for revert in self.reverts:
+            parts = [removed[time] for time in removed.keys() & revert.written.keys()]
+            parts += [
+                await self._undone_by(revert, each, cells, lacked) for each in revert.undone if each.overlays
+            ]
+            if len(found := joined(parts)):
+                await self.draft.watch(distinct(await cells.revisions(target, found) >> POSITION_BITS))
+                yield revert, found
 
-    async def _came_directly(self, revert: Revert, cells: _Rows | _Values, at: I64, stored: I64) -> Mask:
+    async def _undone_by(self, revert: Revert, undone: Undone, cells: Cells, at: I64) -> I64:
+        """Those that would have come but for that merge, if it stays reverted and nobody has written them since."""
+        target, source = self.draft.target, self.source
+        if (note := await target.notes.get(STANDING, undone.entry)) and note.op_id != revert.commit.op_id:
+            return at[:0]
+        at = await ask(cells, questions.has_undone, undone.after, source, at)
+        at = await ask(cells, questions.would_take, undone.before, source, at)
+        now, then = [
+            await answers(cells, questions.puts_of_content, it, source, at) for it in (target, undone.after)
+        ]
+        at = at[now <= then]
+        if len(at) and self.policy == "source":
+            shown = [await cells.find(it, at) for it in (source, await self.draft.so_far())]
+            at = at[~rulings.are_equal(await cells.names(shown[0]), await cells.names(shown[1]))]
+        return at
+
+    async def _came_directly(self, revert: Revert, cells: Cells, at: I64, stored: I64) -> Mask:
         """Follows each cell's content back from the source, to the first parent that has it."""
         commits, names = self.draft.engine.commits, await cells.names(stored)
         is_direct, waiting = np.zeros(len(at), bool), [(self.source_id, np.arange(len(at)), stored)]

@@ -32,8 +32,8 @@ from hedgerow.engine.drafting.draft import Draft, Source, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.links import meetings
-from hedgerow.engine.merging import bulk, left_out, spare_bases
-from hedgerow.engine.notes import old_keys, old_undos, repeats, reverted, union
+from hedgerow.engine.merging import bulk, left_out, renewals, spare_bases
+from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, reverted, union
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
@@ -152,9 +152,11 @@ class Merge:
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
         difference = await repeats.difference(draft, source_id, theirs.commit, source)
+        reverts = await known_reverts.beyond(attempt, draft.target, source)
+        await renewals.note(draft, source, reverts)
         await _Planner(draft, source, self._policy, self._parts, self._read).plan(difference)
         if not (draft.conflicts.total or draft.clashes):
-            await left_out.count(draft, source_id, source, self._policy)
+            await left_out.count(draft, source_id, source, self._policy, reverts)
         return draft
 
     async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:
@@ -205,7 +207,7 @@ class _Planner:
         of_rows = {number: segment for number, segment in segments.items() if segment.claims_ids}
         self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
         planned_anew = await self._take_all(of_rows, self._take_rows)
-        await withdrawing.merge_old_notes(draft, self._source, difference, self._policy)
+        await withdrawing.merge_unrevised(draft, self._source, difference, self._policy)
         self._rows_are_joined = not (draft.conflicts.total or draft.clashes)
         await moves.carry(draft)
         for number, part in list(self._parts.items()):
@@ -319,7 +321,9 @@ class _Planner:
                 await self._revisions(source, segment, theirs, None),
             )
             offered = keys.for_each(standing, lambda found: found * (found == stored))
-            await revivals.check_values(draft, self._wholes, source, segment.producer, theirs, offered)
+            await revivals.check_values(
+                draft, self._wholes, source, segment.producer, theirs, offered, self._policy
+            )
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
         sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
         is_plain = (anchors == theirs) & sight.before & sight.after & is_shown

@@ -1,7 +1,7 @@
 """Where some reverts may keep out what a merge's source shows. The states of segments say it, and no cell is read.
 
-Such a cell lies in a segment that a revert wrote, and also in one of a few others that can be named from the source's
-side. Whichever of the two is smaller is given, so a source that has nothing to do with a revert pays nothing for it.
+Such a cell lies in a segment that a revert wrote or its merge brought, and also in one of a few others that can be
+named from the source's side. The smaller is given, so a source that has nothing to do with a revert does not pay.
 """
 
 from typing import NamedTuple
@@ -37,12 +37,14 @@ class Reach(NamedTuple):
         at = np.flatnonzero((await self.after.states(numbers) ^ states) & HELD | states & MASKED)
         numbers, states = numbers[at], states[at]
         written, is_rival = list[Segment](), np.zeros(len(numbers), bool)
+        changes = [(each.before, each.after, each.overlays) for it in reverts for each in it.undone]
         for revert in reverts if len(numbers) else ():
-            if own := {
-                number: each for number, each in revert.written.items() if each.producer == ROW_PRODUCER
-            }:
-                parent = await engine.commits.version(revert.commit.parents[0])
-                is_met = await parent.states(numbers) != await revert.version.states(numbers)
+            changes.append(
+                (await engine.commits.version(revert.commit.parents[0]), revert.version, revert.written)
+            )
+        for before, after, segments in changes:
+            if own := {number: each for number, each in segments.items() if each.producer == ROW_PRODUCER}:
+                is_met = await before.states(numbers) != await after.states(numbers)
                 is_met |= (numbers > min(own)) & (states & CONTESTED != 0)
                 is_rival |= is_met
                 written += own.values() if is_met.any() else ()
@@ -61,7 +63,8 @@ class Reach(NamedTuple):
         for revert in reverts:
             written = {
                 number: (each, keys)
-                for number, each in revert.written.items()
+                for made in (revert.written, *(it.overlays for it in revert.undone))
+                for number, each in made.items()
                 if each.producer and not each.claims_ids
                 if (keys := {key for key in each.keys if self.source.count(key_column(each.producer, key))})
             }

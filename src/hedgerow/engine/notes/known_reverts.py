@@ -4,6 +4,7 @@ Its notes list them. Format 3 listed only those that refuse merges, so the other
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -29,6 +30,19 @@ _LISTED_SINCE_FORMAT = 4
 _AT_ONCE = 16
 
 
+class Undone(NamedTuple):
+    """A reverted merge."""
+
+    entry: str
+    merge: StoredCommit
+    before: Version
+    after: Version
+    overlays: dict[int, Segment]
+    """The segments of revisions that it brought. Only those can have undone other work."""
+    revisions: I64
+    """The segments of rows' revisions that it brought, or took for seen."""
+
+
 @dataclass(frozen=True)
 class Revert:
     commit: StoredCommit
@@ -39,6 +53,7 @@ class Revert:
     """The first parent of the merge, if it undid just one."""
     written: dict[int, Segment]
     """Its segments, less those of the rows that it brought back."""
+    undone: list[Undone]
 
     async def spares(self, engine: Engine, commit: StoredCommit) -> bool:
         """Whether a commit has all the reverted work by way of the reverted merge."""
@@ -102,7 +117,32 @@ async def _read(attempt: Attempt, op_id: str) -> Revert | None:
     written = {
         n: each for n, each in (await engine.segments.entries(commit.segments)).items() if each.producer
     }
-    return Revert(commit, version, None if is_unknown else kept, before, written)
+    undone = [
+        await _undone(engine, it, merge) for it, merge in merges.items() if merge and reverted.split(it)[1]
+    ]
+    return Revert(commit, version, None if is_unknown else kept, before, written, undone)
+
+
+async def _undone(engine: Engine, entry: str, merge: StoredCommit) -> Undone:
+    _, merge_id = reverted.split(entry)
+    before, after = [await engine.commits.version(each) for each in (merge.parents[0], merge_id)]
+    if (found := engine.overlays.get(merge_id)) is None:
+        numbers, states, _ = await after.beyond(before)
+        is_live = dict(zip(numbers.tolist(), (states & LIVE).tolist(), strict=True))
+        may_revise = (states & ROWS == 0) & (states & (CONTESTED | LIVE) != LIVE)
+        entries = await engine.log.get(numbers[may_revise].tolist())
+        live = {number: each for number, each in entries.items() if is_live[number]}
+        await engine.segments.headers(live.values())
+        revisions = [number for number, each in entries.items() if each.producer == ROW_PRODUCER]
+        overlays = [
+            number
+            for number, each in live.items()
+            if each.producer == ROW_PRODUCER or not await value_revisions.are_all_first(engine.segments, each)
+        ]
+        engine.overlays.put(merge_id, found := (overlays, revisions), 1 + len(overlays) + len(revisions))
+    return Undone(
+        entry, merge, before, after, await engine.segments.entries(found[0]), np.array(found[1], np.int64)
+    )
 
 
 async def _unlisted(engine: Engine, target: Version, source: Version) -> set[str]:

@@ -5,7 +5,7 @@ union, needs no base, and ends the same in any order:
 
 - **puts**, each of which gives the cell some content,
 - **removals**, each of which keeps some content out,
-- the **past**: the names of the puts that were superseded.
+- the **past**: the names of the puts that were superseded, and of the withdrawals that were reverted.
 
 | what | rule | law |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ union, needs no base, and ends the same in any order:
 | Its name | comes from its content and from what it supersedes and restores. | 4 |
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
+| A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
 | A cell is withdrawn | if it has a withdrawal, and no content stands. | 2 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
 | A merge | is refused in the five cases of `_objection`, unless it prefers a side. | 3, 8 |
@@ -159,13 +160,29 @@ class Occasion(NamedTuple):
 
 
 def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
-    """What our cell becomes. A write offers just the content of `theirs`, and an undo may offer none."""
+    """What our cell becomes. A write offers just the content of `theirs`, and an undo may offer none.
+
+    A revert also offers withdrawals: with a row, those that it takes back, and without one, those that it goes back to.
+    """
     if policy in MERGES:
         return _merge(ours, theirs, policy, now)
     if policy == "unwithdraw":
-        # Only one that found no row is taken back, so this lets no content stand.
-        return Cell(ours.puts, ours.removals, ours.past | (ours.bare_withdrawals() & theirs.withdrawals()))
-    return write(ours, theirs.content, policy, now)
+        # This lets no content stand: one that took a row is taken back only while another keeps the id out.
+        cell = _taken_back(ours, theirs.withdrawals())
+        return (
+            cell if cell.is_withdrawn() else _taken_back(ours, theirs.withdrawals() & ours.bare_withdrawals())
+        )
+    if policy == "undo" and ours.content and theirs.is_withdrawn():
+        policy = "withdraw"
+    result = write(ours, theirs.content, policy, now)
+    if policy == "undo" and theirs.removals and theirs.content and not ours.content:
+        assert isinstance(result, Cell)
+        return _taken_back(result, theirs.withdrawals())
+    return result
+
+
+def _taken_back(cell: Cell, withdrawals: set[bytes]) -> Cell:
+    return Cell(cell.puts, cell.removals, cell.past | (cell.withdrawals() & withdrawals))
 
 
 def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -195,11 +212,11 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
         return both
     if policy == "merge":
         return objection
-    preferred = (ours if policy == "into" else theirs).content
+    preferred = (side := ours if policy == "into" else theirs).content
     if preferred and not (len(both.standing) == 1 and are_equal(both.content, preferred)):
         return _put(both, preferred, 0, now.name, is_plain=False)
     for content in () if preferred else both.standing:
-        both = _remove(both, content, now)
+        both = _remove(both, content, now, side.is_withdrawn())
     return both
 
 
@@ -210,7 +227,7 @@ def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
         return "differs"
     if both.content and (_misses_a_withdrawal(ours, theirs) or _misses_a_withdrawal(theirs, ours)):
         return "revives"
-    if ours.content and are_equal(ours.content, theirs.content) and not both.content:
+    if ours.content and theirs.content and not both.content:
         return "vanishes"
     if both.in_force and (_loses_late_work(ours, theirs, both) or _loses_late_work(theirs, ours, both)):
         return "late"
@@ -223,12 +240,8 @@ def _misses_a_withdrawal(side: Cell, other: Cell) -> bool:
 
 
 def is_withdrawn_since(now: Cell, then: Cell) -> bool:
-    """Whether a revert may not undo the removal that led to `then`. An equal one, made beside it, is the same work."""
-    later = now.withdrawals() - then.withdrawals()
-    is_twin = (
-        then.is_withdrawn() and now.puts.keys() <= then.puts.keys() and not later & now.bare_withdrawals()
-    )
-    return now.content is None and bool(later) and not is_twin
+    """Whether a revert may not undo the removal that led to `then`."""
+    return now.content is None and not now.withdrawals() <= then.withdrawals()
 
 
 def _returning(ours: Cell, theirs: Cell, both: Cell) -> list[bytes]:
@@ -284,7 +297,7 @@ def _put(cell: Cell, content: bytes, time: int, namer: Namer, is_plain: bool) ->
 
 
 def _remove(cell: Cell, content: bytes, now: Occasion, withdraws: bool = False) -> Cell:
-    """Whatever takes the row of an id that was once withdrawn withdraws it again."""
+    """Whatever takes the row of an id that was withdrawn and restored withdraws it again."""
     removal = Removal(content, now.time, withdraws or bool(cell.withdrawals()))
     removals = {**cell.removals, now.name(content, [now.salt]): removal}
     return Cell(cell.puts, removals, cell.past.union(cell.standing[content]))

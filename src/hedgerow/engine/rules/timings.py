@@ -1,6 +1,6 @@
 """Questions about when the puts and removals of many cells were made. Each answer maps some times to their cells."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -12,6 +12,7 @@ from hedgerow.engine.rules.rulings import Step, Work, for_each
 from hedgerow.engine.rules.stored_cells import NOW
 from hedgerow.format.claims import I64, Mask
 
+Question: TypeAlias = Callable[[Cell, Cell, Namer], list[int]]
 ByTimes: TypeAlias = dict[tuple[int, ...], I64]
 
 
@@ -40,15 +41,11 @@ def rivalries(ours: Sequence[Step], theirs: Sequence[Step], asked: Mask) -> ByTi
     return _grouped(work, ours, theirs, asked)
 
 
-def keeping_out(ours: Sequence[Step], theirs: Sequence[Step], policy: Policy, count: int) -> ByTimes:
+def keeping_out(policy: Policy, mine: Cell, other: Cell, name: Namer) -> list[int]:
     """The times of the removals for which a merge leaves out their content, and which nobody ever restored."""
-
-    def work(mine: Cell, other: Cell, name: Namer) -> tuple[int, bytes]:
-        cell = merge_rules.rule(mine, other, policy, Occasion(NOW, bytes(merge_rules.NAME_BYTES), name))
-        removals = cell.lasting().values() if isinstance(cell, Cell) else []
-        return _told([each.time for each in removals if are_equal(each.content, other.content)])
-
-    return _grouped(work, ours, theirs, np.ones(count, bool))
+    cell = merge_rules.rule(mine, other, policy, Occasion(NOW, bytes(merge_rules.NAME_BYTES), name))
+    removals = cell.lasting().values() if isinstance(cell, Cell) else []
+    return [each.time for each in removals if are_equal(each.content, other.content)]
 
 
 def lasting_removals(ours: Sequence[Step], theirs: Sequence[Step], count: int) -> ByTimes:
@@ -68,6 +65,10 @@ def unmarked_removals(steps: Sequence[Step], asked: Mask) -> ByTimes:
 def unmarked(cell: Cell) -> list[int]:
     """The times of the removals that are not marked as withdrawals, in order."""
     return sorted({each.time for each in cell.removals.values() if not each.withdraws})
+
+
+def ask(question: Question, ours: Sequence[Step], theirs: Sequence[Step], asked: Mask) -> ByTimes:
+    return _grouped(lambda mine, other, name: _told(question(mine, other, name)), ours, theirs, asked)
 
 
 def _told(times: list[int]) -> tuple[int, bytes]:

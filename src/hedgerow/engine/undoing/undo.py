@@ -14,7 +14,17 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, namesakes, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.value_revisions import Revisions
-from hedgerow.engine.drafting import column_types, extensions, keys, measures, moves, rows, withdrawing
+from hedgerow.engine.drafting import (
+    column_types,
+    extensions,
+    keys,
+    measures,
+    moves,
+    rows,
+    tracing,
+    withdrawing,
+)
+from hedgerow.engine.drafting.cell_sets import RowCells, ValueCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows
@@ -27,6 +37,7 @@ from hedgerow.engine.undoing import whole_commits
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
+from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
 from hedgerow.util.tasks import map_limited
@@ -138,7 +149,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
     draft = await Draft.begin(replace(attempt, intent=intent), branch)
     before, after = await commits.version(undone.parents[0]), await commits.version(commit_id)
-    await _Revert(draft, before, after).plan()
+    await _Revert(draft, undone, before, after).plan()
     draft.reverted = commit_id
     await reverted.note_revert(draft, commit_id, undone, before, after)
     await old_undos.note_revert(draft, before, after)
@@ -147,10 +158,11 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
 
 
 class _Revert:
-    """Each cell that the commit changed gets its content from `before` again, if it still has that of `after`."""
+    """Each cell that the commit changed gets its content from `before` again, unless a later change to it stands."""
 
-    def __init__(self, draft: Draft, before: Version, after: Version) -> None:
+    def __init__(self, draft: Draft, commit: StoredCommit, before: Version, after: Version) -> None:
         self._draft = draft
+        self._commit = commit
         self._engine = draft.engine
         self._before = before
         self._after = after
@@ -167,7 +179,7 @@ class _Revert:
                 restored.append(await self._revert_rows(addresses[start : start + MAX_ROWS], is_new))
         for _, segment, at in (each for each in came if each[1].producer == ROW_PRODUCER):
             claims = (await self._engine.segments.claims(segment)).take(at)
-            shown, revisions = await withdrawing.revert(draft, claims, before, after)
+            shown, revisions = await withdrawing.revert(draft, self._commit, claims, before, after)
             self._refuse_rows(shown, shown, revisions, "changed")
         await moves.carry(draft)
         now, offered = await draft.so_far(), np.concatenate(restored)
@@ -217,9 +229,11 @@ class _Revert:
             since = await withdrawing.since(
                 engine, claims, Rows(self._after, found[1]), Rows(draft.target, found[2])
             )
+            args = self._commit, claims, self._before, self._after, np.flatnonzero((after | now) == 0)
+            since[await withdrawing.held_apart(draft, *args)] = True
             self._refuse_rows(addresses[since], found[2].revisions[since], before[since], "withdrawn since")
             gone = np.flatnonzero((after == 0) & ~since)
-            claims = claims.take(gone)
+            claims, found = claims.take(gone), [each.take(gone) for each in found]
             addresses, before, after, now = (a[gone] for a in (addresses, before, after, now))
         is_same = now == after  # Most rows are as the commit left them, and need not be read here.
         names = [
@@ -228,8 +242,15 @@ class _Revert:
         ]
         undone, refused = _sort_out(*starmap(are_equal, combinations(names, 2)))
         undone |= is_same
+        at = np.flatnonzero(
+            undone & are_equal(*names[1:]) & (now != 0) & (found[1].revisions != found[2].revisions)
+        )
+        at = await tracing.rewritten(draft.attempt, RowCells(engine, claims), draft.target, self._after, at)
+        undone[at], refused[at] = False, True
         self._refuse_rows(addresses[refused], now[refused], before[refused], "changed")
-        offer = rows.Offer(claims, Found(before, np.zeros_like(before)), shown_in=self._before)
+        sides = Rows(self._before, found[0]), Rows(self._after, found[1])
+        cells = await withdrawing.offered(engine, claims, *sides, returns=not is_new)
+        offer = rows.Offer(claims, Found(before, np.zeros_like(before)), shown_in=self._before, cells=cells)
         matches = await lookup.probe(
             engine, max(self._after, draft.target, key=lambda v: v.manifest.last), claims
         )
@@ -267,6 +288,11 @@ class _Revert:
             same = [await namesakes.are_same(engine.segments, key, *pair) for pair in combinations(sides, 2)]
             stay = await measures.stay(engine, producer, key, stored * (earlier[at] == 0))
             undone, refused = (mask & (after[key] == stored) & ~stay for mask in _sort_out(*same))
+            cells = ValueCells(engine, producer, key, self._after, changed[at])
+            again = await self._changed_back(
+                cells, np.flatnonzero(undone & same[2] & (ours[key] != stored)), segment
+            )
+            undone[again], refused[again] = False, True
             await self._refuse(producer, key, anchors, ours[key], before[key], refused)
             renews = same[0] & (after[key] == stored)  # The commit may have changed only the value's basis.
             was, became, is_now = [
@@ -283,6 +309,12 @@ class _Revert:
                     producer, anchors[own], {key: restored}, sight=sight.take(own), renews={key: renews[own]}
                 )
                 await keys.join(draft, offer, {key: ours[key][own]}, "undo")
+
+    async def _changed_back(self, cells: ValueCells, at: I64, segment: Segment) -> I64:
+        """Of values that are as the commit left them, those that later commits have changed and made so again."""
+        if segment.is_removal:
+            return await tracing.removed_again(cells, self._draft.target, self._after, at)
+        return await tracing.rewritten(self._draft.attempt, cells, self._draft.target, self._after, at)
 
     async def _refuse(
         self, producer: str, key: str, anchors: I64, ours: I64, theirs: I64, refused: Mask

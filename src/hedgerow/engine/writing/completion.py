@@ -13,18 +13,15 @@ import pyarrow.compute as pc
 from xxhash import xxh3_64_intdigest
 
 from hedgerow import values
-from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup
-from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Types
-from hedgerow.engine.drafting import extensions, forgotten
+from hedgerow.engine.drafting import extensions, forgotten, tracing
+from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.history.descent import writers_of
 from hedgerow.format import payloads, segment
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped, run_starts
-from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART
 from hedgerow.util.tasks import map_limited, offload
 
@@ -32,12 +29,12 @@ _COMMITS_AT_ONCE = 8
 _MOST_STRETCHES = 64
 
 
-async def completed(draft: Draft, given: pa.Table, claims: Claims) -> AsyncIterator[tuple[pa.Table, Claims]]:
+async def completed(
+    draft: Draft, given: pa.Table, claims: Claims, restores: bool
+) -> AsyncIterator[tuple[pa.Table, Claims]]:
     """The whole rows with their claims, in parts that each make a segment."""
-    engine, segments = draft.engine, draft.engine.segments
-    head = draft.attempt.branch(draft.branch)[0].head
-    past = await forgotten.recall(draft, claims, await _find(engine, head, claims), np.ones(len(given), bool))
-    starts = await _starting_rows(draft, claims, past.found)
+    segments = draft.engine.segments
+    starts = await _starting_rows(draft, claims, restores)
     entries = await segments.entries(distinct(starts[starts != 0] >> POSITION_BITS).tolist())
     stored = dict(zip(entries, await map_limited(segments.row_columns, entries.values()), strict=True))
     # A segment gives all its rows all its columns, so rows that carry different ones are stored apart.
@@ -131,32 +128,16 @@ def _is_carried(draft: Draft, name: str, column: pa.Array) -> bool:
     return column.null_count < len(column) or type is None or values.unify(type, column.type) is not None
 
 
-async def _starting_rows(draft: Draft, claims: Claims, found: Found) -> I64:
-    """For each id the row that is held, or else the one that was removed last, or else 0."""
-    rows, revisions = found.rows.copy(), found.revisions.copy()
-
-    async def step_back(removal: tuple[I64, Commit]) -> None:
-        at, commit = removal
-        rows[at], revisions[at] = await _before(draft.engine, commit, claims.take(at))
-
-    while len(removed := np.flatnonzero((rows == 0) & (revisions != 0))):
-        groups = [removed[group] for _, group in grouped(revisions[removed] >> POSITION_BITS)]
-        commits = await writers_of(draft.attempt, revisions[[at[0] for at in groups]])
-        await map_limited(step_back, zip(groups, commits, strict=True), _COMMITS_AT_ONCE)
+async def _starting_rows(draft: Draft, claims: Claims, restores: bool) -> I64:
+    """For each id the row that is held, or else, if it `restores`, the one that a withdrawal took, or else 0."""
+    cells = RowCells(draft.engine, claims)
+    ours = await cells.look_up(draft.target, np.arange(len(claims.keys)))
+    rows = ours.rows.copy()
+    if restores:
+        past = await forgotten.recall(draft, claims, ours, rows == 0)
+        for version, at in (
+            (draft.target, np.flatnonzero((rows == 0) & (ours.revisions != 0))),
+            *past.recalled,
+        ):
+            rows[at] = (await tracing.taken(draft.attempt, cells, version, at)).rows
     return rows
-
-
-async def _before(engine: Engine, commit: Commit, claims: Claims) -> Found:
-    """What stood for these ids before a commit that left them removed, on the side that the removal came from."""
-    ours, *others = [await _find(engine, parent, claims) for parent in commit.parents]
-    for theirs in others:
-        ours_is_removed, theirs_is_removed = (
-            (side.rows == 0) & (side.revisions != 0) for side in (ours, theirs)
-        )
-        ours = Found(*np.where(theirs_is_removed & ~ours_is_removed, theirs, ours))
-    return ours
-
-
-async def _find(engine: Engine, commit_id: Pointer, claims: Claims) -> Found:
-    version = await engine.commits.version(commit_id)
-    return await lookup.find(version, await lookup.probe(engine, version, claims), len(claims.keys))

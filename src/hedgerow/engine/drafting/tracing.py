@@ -1,0 +1,141 @@
+"""Tracing cells back through the commits that stored their revisions.
+
+A cell says which revisions stand, but not which write a revert brought back, nor where a superseded row lies. So each
+step goes from a revision to its commit, and asks the cells on either side of that which of them it carries on.
+"""
+
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import numpy as np
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import row_revisions, withdrawals
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ask, ask_times
+from hedgerow.engine.drafting.revivals import ask_steps
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.history.descent import if_kept, writers_of
+from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.rules import questions
+from hedgerow.format.claims import I64, POSITION_BITS, grouped, joined
+
+
+class Write(NamedTuple):
+    """An import or an attach, for the cells at some indexes."""
+
+    before: Version
+    after: Version
+    at: I64
+
+
+class _Walk:
+    """It meets each revision once."""
+
+    def __init__(self, attempt: Attempt, cells: Cells, version: Version, at: I64) -> None:
+        self._attempt, self._cells, self._met = attempt, cells, at[:0]
+        self.waiting = [(version, at)]
+
+    async def makers(self, at: I64, revisions: I64) -> AsyncIterator[tuple[Commit, list[Version], I64]]:
+        """The commits that first stored these cells' revisions, each with its parents."""
+        origins = await self._cells.origins(revisions)
+        is_new = (origins != 0) & ~np.isin(origins, self._met)
+        at, origins, self._met = at[is_new], origins[is_new], np.append(self._met, origins[is_new])
+        if not len(at):
+            return
+        groups = [group for _, group in grouped(origins >> POSITION_BITS)]
+        commits = await writers_of(self._attempt, origins[[group[0] for group in groups]])
+        for group, commit in zip(groups, commits, strict=True):
+            yield commit, [await self._cells.engine.commits.version(it) for it in commit.parents], at[group]
+
+    async def go_behind(self, revert: Commit, at: I64) -> None:
+        """To the state that it brought back, unless an earlier release left that unknown."""
+        engine = self._cells.engine
+        if len(at) and (undone := await if_kept(engine, revert.reverted or "")):
+            self.waiting.append((await engine.commits.version(undone.parents[0]), at))
+
+    async def writes(self) -> AsyncIterator[Write]:
+        """Those that gave what stands. A revert or a `prefer` only carries one on."""
+        cells = self._cells
+        while self.waiting:
+            version, at = self.waiting.pop()
+            async for commit, parents, own in self.makers(at, await cells.revisions(version, at)):
+                if len(parents) == 1 and await withdrawals.is_revert(cells.engine, commit):
+                    await self.go_behind(commit, own)
+                    continue
+                for question in (questions.share_a_put, questions.are_alike)[: len(parents)]:
+                    had = [(it, await ask(cells, question, version, it, own)) for it in parents]
+                    self.waiting += [each for each in had if len(each[1])]
+                    own = np.setdiff1d(own, joined(which for _, which in had))
+                if len(own):
+                    yield Write(parents[0], version, own)
+
+
+async def rewritten(attempt: Attempt, cells: Cells, now: Version, then: Version, at: I64) -> I64:
+    """Of cells that have one content in both versions, those that have it only by a later write."""
+    at, later, earlier = await ask(cells, questions.stands_anew, now, then, at), [], []
+    if len(at):
+        async for write in _Walk(attempt, cells, now, at).writes():
+            later.append(await ask(cells, questions.stands_anew, write.after, then, write.at))
+            earlier.append(np.setdiff1d(write.at, later[-1]))
+    return np.setdiff1d(joined(later), joined(earlier))
+
+
+async def removed_again(cells: Cells, now: Version, then: Version, at: I64) -> I64:
+    """Of cells that have no content in either version, those where it was restored between them, and detached."""
+    found = await ask_times(cells, questions.removals_of_restored, now, then, at)
+    return joined(found[time] for time in await withdrawals.not_by_reverts(cells.engine, found))
+
+
+async def had_payload(attempt: Attempt, cells: RowCells, version: Version, at: I64) -> I64:
+    """Those of these rows that came by corrections from one with a payload."""
+    walk, found = _Walk(attempt, cells, version, at), []
+    async for write in walk.writes():
+        rows = (await cells.look_up(write.before, write.at)).rows
+        gone = np.flatnonzero(rows == 0)
+        is_open, rows[gone] = rows != 0, (await taken(attempt, cells, write.before, write.at[gone])).rows
+        names = (await row_revisions.names_at(cells.engine.segments, rows))[1].tolist()
+        has_one = np.array([bool(name) and row_revisions.has_payload(name) for name in names])
+        found.append(write.at[has_one])
+        if len(rest := write.at[is_open & ~has_one]):
+            walk.waiting.append((write.before, rest))
+    return joined(found)
+
+
+async def taken(attempt: Attempt, cells: RowCells, version: Version, at: I64) -> Found:
+    """The rows that withdrawals took from a version, as they last stood. An id that is not withdrawn has none.
+
+    Of two sides that had both withdrawn an id, the target is asked first.
+    """
+    walk, result = _Walk(attempt, cells, version, at), np.zeros((2, len(cells.claims.keys)), np.int64)
+    while walk.waiting:
+        version, which = walk.waiting.pop()
+        found = await cells.look_up(version, which := which[result[0, which] == 0])
+        is_out = await withdrawals.among(cells.engine, version, found, cells.claims.take(which))
+        async for commit, parents, own in walk.makers(which[is_out], found.revisions[is_out]):
+            shown = await cells.look_up(parents[0], own)
+            lost = own[had_row := shown.rows != 0]
+            if len(parents) > 1:
+                result[:, lost] = await _lost_in_merge(attempt, cells, version, parents, lost)
+            elif commit.reverted:
+                await walk.go_behind(commit, lost)
+            else:
+                result[:, own] = shown
+            walk.waiting += [(parent, own[~had_row]) for parent in reversed(parents) if not had_row.all()]
+    return Found(*result[:, at])
+
+
+async def _lost_in_merge(
+    attempt: Attempt, cells: RowCells, merged: Version, parents: list[Version], at: I64
+) -> I64:
+    """The target's rows, but for those that the source had corrected or reverted before it withdrew their ids."""
+    engine, (target, source) = cells.engine, parents
+    if not len(at):
+        return np.zeros((2, 0), np.int64)
+    ours, theirs = await cells.look_up(target, at), await taken(attempt, cells, source, at)
+    steps = [(await row_revisions.read(engine, side)).steps for side in (theirs, ours)]
+    is_corrected = await ask_steps(questions.has_superseded, steps[0], steps[1], len(at)) != 0
+    removed = await ask_times(cells, questions.removals_of_content, merged, target, at)
+    withdrawn = joined(removed[time] for time in await withdrawals.not_by_reverts(engine, removed))
+    is_reverted = np.isin(at, np.setdiff1d(joined(removed.values()), withdrawn))
+    return np.where(is_corrected | is_reverted, theirs, ours)

@@ -1,0 +1,64 @@
+"""Withdrawals that one side still has, and that the other ended only by reverting a merge which brought them.
+
+That revert spoke for the branch that was merged, and not for whoever has the withdrawal by another route. So the merge
+*renews* it: that side comes with a new withdrawal, which the other has not seen, and the merge rules do the rest.
+"""
+
+import numpy as np
+
+from hedgerow.engine.drafting.cell_sets import RowCells, ask, ask_times
+from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.history import descent, routes
+from hedgerow.engine.notes import known_reverts
+from hedgerow.engine.notes.known_reverts import Revert, Undone
+from hedgerow.engine.rules import questions
+from hedgerow.format.claims import Claims, joined
+from hedgerow.format.pack import Pointer
+from hedgerow.format.records import ROW_PRODUCER
+from hedgerow.format.states import LIVE, SEEN
+
+
+async def note(draft: Draft, source: Version, reverts: list[Revert]) -> None:
+    """`reverts` are the target's that the source lacks."""
+    attempt, target = draft.attempt, draft.target
+    theirs = []
+    if target.manifest.removals and source.manifest.removals:
+        theirs = await known_reverts.beyond(attempt, source, target)
+    sides = (attempt.branch(draft.branch)[0].head, source, theirs), (draft.source_id, target, reverts)
+    for renewed, (side_id, other, lacked) in zip(draft.renewed, sides, strict=True):
+        for revert in lacked:
+            for undone in revert.undone:
+                renewed += await _ended(draft, side_id, other, revert, undone)
+
+
+async def _ended(
+    draft: Draft, side_id: Pointer, other: Version, revert: Revert, undone: Undone
+) -> list[Claims]:
+    engine, found = draft.engine, list[Claims]()
+    side = await engine.commits.version(side_id)
+    written = [each for each in revert.written.values() if each.producer == ROW_PRODUCER]
+    had = undone.revisions[await side.states(undone.revisions) & (SEEN | LIVE) != 0]
+    if not (written and len(had)):
+        return found
+    apart = None
+    if await descent.descends(engine, side_id, undone.merge) or (
+        side_id != draft.source_id
+        and await descent.descends(engine, side_id, await engine.commits.get(undone.merge.parents[1]))
+    ):
+        times = set((await engine.times.of(had)).tolist())
+        if not (apart := await routes.held_apart(draft.attempt, side_id, undone.merge, times, revert.commit)):
+            return found
+    for segment in written:
+        cells = RowCells(engine, await engine.segments.claims(segment))
+        ended = await ask_times(
+            cells, questions.withdrawals_ended, side, revert.version, np.arange(segment.size)
+        )
+        at = await ask(
+            cells, questions.has_no_later_withdrawal, other, revert.version, joined(ended.values())
+        )
+        brought = await ask_times(cells, questions.withdrawals_beyond, undone.after, undone.before, at)
+        times = ended.keys() & brought.keys() & (apart or ended.keys())
+        if len(at := joined(np.intersect1d(ended[time], brought[time]) for time in times)):
+            found.append(cells.claims.take(at))
+    return found
