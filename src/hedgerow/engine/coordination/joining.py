@@ -127,10 +127,11 @@ class OpLease:
     async def _follow(self, found: Entry | None) -> None:
         """A retry becomes slow while it waits here. Its contest then decides, since the lease may become its own."""
         self._may_wait = False
-        while found and not self._contest and not await self._is_settled():
-            if (after := await self._next(found)) == found:
-                return
-            found = after
+        with suppress(Unavailable):  # The wait only saves work.
+            while found and not self._contest and not await self._is_settled():
+                if (after := await self._next(found)) == found:
+                    return
+                found = after
 
     async def _next(self, found: Entry) -> Entry | None:
         """The lease once it is renewed or given up, or as it was if its holder stays silent."""

@@ -201,13 +201,12 @@ async def _suspects(draft: Draft, source_id: Pointer, source: Version) -> list[t
 
 async def _beginning(engine: Engine, head: Pointer) -> float:
     """A time before which a history has no commit. A job that started empty need not be asked about older work."""
-    found, began = [head], math.inf
-    for commit_id in found:
-        commit = await engine.commits.get(commit_id)
-        if len(found) + commit.depth > _SHORT_HISTORY:
+    found, generation, began = {head}, [head], math.inf
+    while commits := await map_eagerly(engine.commits.get, generation, _COMMITS_AT_ONCE):
+        if len(found) + max(each.depth for each in commits) > _SHORT_HISTORY:
             return -math.inf
-        found += [parent for parent in commit.parents if parent not in found]
-        began = min(began, commit.time.timestamp())
+        found.update(generation := sorted({parent for each in commits for parent in each.parents} - found))
+        began = min(began, *(each.time.timestamp() for each in commits))
     return began
 
 
