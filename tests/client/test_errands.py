@@ -46,7 +46,7 @@ def test_a_writer_that_waits_lands_the_work_of_one_that_never_swaps(tmp_path, mo
     assert CALLS[kind](store) == commits[0]
 
 
-def test_large_data_and_extension_types_are_not_passed_on():
+def test_only_large_data_is_not_passed_on():
     request = messages.ImportRows("main", op_id="slow")
     tensor = pa.ExtensionArray.from_storage(
         pa.fixed_shape_tensor(pa.int8(), [1]), pa.array([[1]], pa.list_(pa.int8(), 1))
@@ -58,5 +58,5 @@ def test_large_data_and_extension_types_are_not_passed_on():
 
     assert is_passed_on(["a"]) and is_passed_on(repeated[:100])
     assert not is_passed_on(["a" * (errands.MOST_BYTES + 1)])
-    assert not is_passed_on(pa.ListArray.from_arrays([0, 1], tensor))
+    assert is_passed_on(pa.ListArray.from_arrays([0, 1], tensor))
     assert not is_passed_on(repeated)

@@ -335,7 +335,7 @@ def test_the_wait_does_not_grow_for_a_request_with_large_data_either():
     simulate(0, story, [(errands, "MOST_BYTES", 0)])
 
 
-UNPASSED = {
+COLUMNS = {
     "large once decoded": pa.DictionaryArray.from_arrays([0] * 50, ["a" * 1000]),
     "an extension type": pa.ExtensionArray.from_storage(
         pa.fixed_shape_tensor(pa.int8(), [1]), pa.array([[1]] * 50, pa.list_(pa.int8(), 1))
@@ -344,9 +344,11 @@ UNPASSED = {
 NOT_PASSED_ON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such data is not passed on")
 
 
-@pytest.mark.parametrize("kind", ["plain", *(pytest.param(kind, marks=NOT_PASSED_ON) for kind in UNPASSED)])
+@pytest.mark.parametrize(
+    "kind", ["plain", "an extension type", pytest.param("large once decoded", marks=NOT_PASSED_ON)]
+)
 def test_nor_does_it_for_other_kinds_of_data(kind, monkeypatch):
-    data = pa.table({"id": [f"new{number}" for number in range(50)], "y": UNPASSED.get(kind, [1] * 50)})
+    data = pa.table({"id": [f"new{number}" for number in range(50)], "y": COLUMNS.get(kind, [1] * 50)})
     monkeypatch.setitem(REQUESTS, "import", (REQUESTS["import"][0], data))
 
     async def story(world):

@@ -1,5 +1,6 @@
 """Reading a folder needs no room on its disk, and nor does collecting it."""
 
+import asyncio
 import errno
 import os
 import re
@@ -11,7 +12,8 @@ import tempfile
 import pytest
 
 import hedgerow
-from hedgerow.folder.ballast import MOST_BYTES
+from hedgerow.folder.ballast import MOST_BYTES, BallastedObjects
+from hedgerow.storage.objects import object_name
 
 FILL = """
 import sys, hedgerow
@@ -148,3 +150,20 @@ def test_a_collection_takes_back_the_room_that_was_given_up_once_the_disk_has_it
         store.gc()
         sizes.append(ballast.stat().st_size)
     assert sizes == [1, 1, MOST_BYTES]
+
+
+def test_the_room_is_given_up_under_a_quota(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("main").import_rows({"id": ["a"], "payload": [os.urandom(1 << 20)]})
+    monkeypatch.setattr(os, "posix_fallocate", refuse)
+    store.gc()
+    assert (tmp_path / "writer/ballast").stat().st_size == 1
+
+
+def test_many_programs_that_each_store_little_come_to_hold_room(tmp_path):
+    for number in range(100):
+        asyncio.run(BallastedObjects(tmp_path).put(object_name(1, data := b"%d" % number), data))
+    assert (tmp_path / "writer/ballast").stat().st_size >> 10 == 512

@@ -252,3 +252,11 @@ def test_a_folder_that_may_not_be_entered_is_refused(machine):
     ada, own = machine.login(ADA, 0o022), f"'{machine.top}/own'"
     for call in "connect(folder)", f"restore(folder, {own})", f"connect({own}).backup(folder + '/inside')":
         assert re.match("InvalidInput.*Permission denied", ask(ada, f"hedgerow.{call}"))
+
+
+def test_a_teammate_leaves_no_file_that_the_others_cannot_copy(machine):
+    os.chown(machine.store, ROOT, TEAM)
+    machine.store.chmod(0o2775)
+    for count, (user, umask) in enumerate([(ADA, 0o002), (BOB, 0o077)], 1):
+        assert machine.once(user, umask, WORK) == f"({count}, [])"
+    assert {path.stat().st_mode & 0o060 for path in machine.store.glob("objects/**/*")} == {0o060}

@@ -3,10 +3,13 @@
 A collection must commit before it can delete. The file grows with what is stored, so a small store stays small.
 """
 
+import errno
 import os
 import shutil
+import tempfile
 import threading
 from contextlib import suppress
+from itertools import chain, islice
 from pathlib import Path
 
 from hedgerow.storage import rights
@@ -19,6 +22,7 @@ MOST_BYTES = 8 << 20
 _STORED_A_BYTE = 4
 _STEP_BYTES = 64 << 10
 """A process adds to it each time that it has stored this much."""
+_FEW_OBJECTS, _LEAST_BYTES = 64, 512 << 10
 _SPENT_BYTES = 1
 """Its size once it was given up. It is then filled at once, when there is room again."""
 _PATH = "writer/ballast"
@@ -31,6 +35,7 @@ class BallastedObjects(JoinedObjects):
         super().__init__(store / "objects")
         self._counting = threading.Lock()
         self._uncounted_bytes = 0
+        self._has_written = False
 
     def _write(self, name: str, data: Bytes) -> None:
         super()._write(name, data)
@@ -39,11 +44,27 @@ class BallastedObjects(JoinedObjects):
             if (stored_bytes := self._uncounted_bytes) >= _STEP_BYTES:
                 self._uncounted_bytes = 0
                 _grow(self._store, stored_bytes // _STORED_A_BYTE)
+            elif not self._has_written and self._was_filled_by_small_programs():
+                _grow(self._store, _STEP_BYTES)
+            self._has_written = True
+
+    def _was_filled_by_small_programs(self) -> bool:
+        """Whether there are many objects and little ballast, since no process stored a step's worth."""
+        with suppress(FileNotFoundError):
+            if (self._store / _PATH).stat().st_size >= _LEAST_BYTES:
+                return False
+        names = chain.from_iterable(map(self.list_names, self.list_epochs()))
+        return any(islice(names, _FEW_OBJECTS, None))
 
 
-def give_up_if_full(store: Path) -> None:
+def give_up_if_full(store: Path, *, tries: bool) -> None:
+    """Only one who `tries` to take room learns of a quota."""
     with suppress(OSError):
-        if shutil.disk_usage(store).free < MOST_BYTES or _lacks_inodes(store):
+        if (
+            shutil.disk_usage(store).free < MOST_BYTES
+            or _lacks_inodes(store)
+            or (tries and _is_over_quota(store))
+        ):
             for path in _empty_files(store):
                 path.unlink(missing_ok=True)
             with open(os.open(store / _PATH, os.O_WRONLY | os.O_NOFOLLOW), "wb") as file:
@@ -62,6 +83,8 @@ def _grow(store: Path, more_bytes: int) -> None:
         wanted = MOST_BYTES if (size := path.stat().st_size) == _SPENT_BYTES else size + more_bytes
     if (count := min(wanted, MOST_BYTES) - size) <= 0:
         return
+    if size == _SPENT_BYTES and _is_over_quota(store, 2 * MOST_BYTES):
+        return
     disk = shutil.disk_usage(store)
     if disk.free - count >= max(reserve_bytes(disk.total), MOST_BYTES) and not _lacks_inodes(store):
         rights.mkdir(path.parent, like=store / "objects")
@@ -76,6 +99,15 @@ def _grow(store: Path, more_bytes: int) -> None:
 
 def _empty_files(store: Path) -> list[Path]:
     return [store / f"{_PATH}-{number}" for number in range(_EMPTY_FILES)]
+
+
+def _is_over_quota(store: Path, size_bytes: int = _LEAST_BYTES) -> bool:
+    try:
+        with tempfile.TemporaryFile(dir=(store / _PATH).parent) as file:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+    except OSError as error:
+        return error.errno == errno.EDQUOT
+    return False
 
 
 def _lacks_inodes(store: Path) -> bool:

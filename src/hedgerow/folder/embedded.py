@@ -90,9 +90,14 @@ class Embedded:
     async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
-        if isinstance(request, Collect | DeleteBranch | DeleteBranches):
-            ballast.give_up_if_full(self._path)
-        answer = await self._ask_engine(request, data)
+        if frees := isinstance(request, Collect | DeleteBranch | DeleteBranches):
+            ballast.give_up_if_full(self._path, tries=isinstance(request, Collect))
+        try:
+            answer = await self._ask_engine(request, data)
+        except Unavailable:
+            if frees:
+                ballast.give_up_if_full(self._path, tries=True)
+            raise
         if isinstance(request, Collect):
             ballast.refill_if_spent(self._path)
         return answer

@@ -24,8 +24,6 @@ from hedgerow.service.sizes import weigh
 
 MOST_BYTES = 4 << 20
 """Of an errand's data, both as it goes through the refs and as another process expands it."""
-_EXTENSION = b"ARROW:extension:name"
-"""Another program may know other extension types, and read the data otherwise."""
 
 
 async def serve_with_help(
@@ -54,9 +52,7 @@ async def _serve(
 
 
 async def _errand(request: Operation, data: pa.Table | None) -> bytes:
-    if data is not None and (
-        max(data.nbytes, await weigh(data)) > MOST_BYTES or _EXTENSION in data.schema.serialize().to_pybytes()
-    ):
+    if data is not None and max(data.nbytes, await weigh(data)) > MOST_BYTES:
         return b""
     urgent = msgspec.structs.replace(request, is_failover=True)
     return msgspec.msgpack.encode((type(request).__name__, wire.encode_request(urgent, data)))

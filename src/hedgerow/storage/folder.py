@@ -129,6 +129,7 @@ class FolderObjects(Local):
                 self._has_marked = True
             with suppress(FileExistsError):  # It may be another user's.
                 (self._marks / name).touch(exist_ok=False)
+                rights.match_path(self._marks / name, self._marks)
             sync_folder(self._marks)
 
         await self._in_thread("write", write)
