@@ -7,11 +7,12 @@ hash every id of the store, and each new holder of the share would do so again.
 import asyncio
 from collections import defaultdict
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, WORK_OUT, Wanted, words_producer
+from hedgerow.cluster.replicas.haste import hurrying
 from hedgerow.cluster.settings.config import Node
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
@@ -27,6 +28,8 @@ _WAIT_SECONDS, _TIMES_SLOWER = 2, 3
 """A helper is left if it is this far behind most others. If all are slow, doing their work again would not help."""
 _SILENCE_SECONDS = 15
 _READS_AT_ONCE = 1024
+_FAR_BEHIND = 200
+"""Only a holder that lacks much of the log asks one helper about so many segments."""
 _KEPT_BYTES = 32 << 20
 """For the share's other new holders, which ask the same machine about the same segments."""
 
@@ -81,7 +84,8 @@ class Helpers:
                     (segment.object, slots), partial(work_out, segment)
                 )
 
-        await map_limited(add, wanted.segments, _READS_AT_ONCE)
+        with hurrying(self._peers.live.me) if len(wanted.segments) > _FAR_BEHIND else nullcontext():
+            await map_limited(add, wanted.segments, _READS_AT_ONCE)
         return found
 
 

@@ -1,0 +1,53 @@
+"""While the index is computed again on a machine that lacks processors, repair and moves give way.
+
+All writes wait for the index. The work is the same in either order, so repair ends little later.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from hedgerow.cluster.settings.config import Node
+
+_FRESH_SECONDS = 5
+_LONGEST_REST_SECONDS = 20
+"""Of one step, since the index may need an object that only repair can make."""
+_STARVED_RATIO = 1
+
+
+@contextmanager
+def hurrying(node: Node) -> Iterator[None]:
+    """Around a step of the index's work."""
+    before = _times()
+    yield
+    ran, waited = (now - then for now, then in zip(_times(), before, strict=True))
+    if waited > _STARVED_RATIO * ran or _is_hurried(node):
+        with suppress(OSError):
+            _note(node).touch()
+
+
+async def give_way(node: Node) -> None:
+    """Before a step of the keeper's."""
+    for _ in range(_LONGEST_REST_SECONDS):
+        if not _is_hurried(node):
+            return
+        await asyncio.sleep(1)
+
+
+def _is_hurried(node: Node) -> bool:
+    with suppress(OSError):
+        return abs(time.time() - _note(node).stat().st_mtime) < _FRESH_SECONDS
+    return False
+
+
+def _note(node: Node) -> Path:
+    return Path(node.data, "repair", "haste")
+
+
+def _times() -> list[int]:
+    """How long this thread has run, and how long it has waited for a processor."""
+    with suppress(OSError):
+        return list(map(int, Path("/proc/thread-self/schedstat").read_text().split()[:2]))
+    return [0, 0]
