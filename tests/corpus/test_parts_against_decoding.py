@@ -63,6 +63,7 @@ LOSSLESS = {
 }
 KINDS = LOSSLESS | {
     "Vorbis": (read, lambda: remuxed(written("OGG"), "ogg", float)),
+    "Vorbis with a long last page": (read, lambda: encode(sweep(7.5), "OGG")),
     "Vorbis with a gap": (read, lambda: remuxed(written("OGG"), "ogg", gap)),
     "quiet Vorbis with a gap": (read, lambda: remuxed(encode(sweep(8) / 200, "OGG"), "ogg", gap)),
     "trimmed Vorbis": (
@@ -72,7 +73,7 @@ KINDS = LOSSLESS | {
     "Opus": (read, lambda: written("OGG", "OPUS")),
     "Opus with a gap": (read, lambda: remuxed(written("OGG", "OPUS"), "ogg", gap)),
     "MP3": (read, lambda: written("MP3")),
-    "MP3 in WAV": (heard, lambda: made("wav", "libmp3lame", 8)),
+    "MP3 in WAV": (heard, lambda: made("wav", "libmp3lame", 8, 24_000)),
     "captured MP3": (heard, lambda: TAG + written("MP3")[1000:]),
     "M4A": (heard, lambda: made("mp4", "aac", 8)),
     "two tracks": (
