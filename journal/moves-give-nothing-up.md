@@ -12,6 +12,8 @@ Only the choices were built. The other options fell by reasoning, so they have n
 | The same, with an option to override | Operators would learn to give it always. |
 | Count every node that knows of no loss since it was last whole | Chosen. An old disk knows of none, so the move must catch that case. |
 
+The first guard measured growth from the oldest layout. A model that tested it found that in mid-move it refused the very `replace` that would have freed the room. It now counts only what the last change adds. So a change that follows another at once is underestimated.
+
 ## The move
 
 | option | verdict |
@@ -33,3 +35,7 @@ An option of `replace` could be given before any loss is known. `cluster accept-
 ## Why the storms missed it
 
 They never exceed f, and their disks never filled. The simulator now has disks with a size, a list of what is published, a successor's real way of joining, and stories beyond f. One story runs the real collector. Its disks still have no cache, and its storms do not ask the guard.
+
+## The gap of 27 s
+
+Upheavals on five nodes with seed 813 once stopped merges for 27 s "during a retirement". The same seed now gave 27.9 s, and no violation. Its logs show that the run restarts every node in that move, and that their processes took 10 to 17 s to start, on four cores.

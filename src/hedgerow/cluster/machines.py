@@ -108,7 +108,7 @@ class Machines:
         ]
         answers = await asyncio.gather(*(self._survey.is_up(node) for node in leaving))
         if dead := [node.id for node, is_up in zip(leaving, answers, strict=True) if not is_up]:
-            await self._require_safe(map, map, needs_room=False)
+            await self._require_safe(map, map)
             await self._record(lambda map: changes.given_up(map, dead))
         await self._finish()
 
@@ -228,7 +228,7 @@ class Machines:
             raise
         note(None)
 
-    async def _require_safe(self, before: Map, after: Map, *, needs_room: bool = True) -> None:
+    async def _require_safe(self, before: Map, after: Map) -> None:
         """It looks more than once, since a node may be in the middle of an election. Newcomers need not run yet."""
 
         async def look() -> None:
@@ -236,8 +236,6 @@ class Machines:
             conditions = {
                 it.id: found[it.id] for it in before.machines if it.id in found and it.state != "joining"
             }
-            if not needs_room:
-                conditions = {id: it._replace(room=None) for id, it in conditions.items()}
             if reason := objection(before, after, conditions):
                 raise InvalidInput(reason)
 

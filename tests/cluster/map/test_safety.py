@@ -42,6 +42,21 @@ def test_full_disks_may_be_given_more_machines_but_not_while_old_fragments_would
     assert objection(before, after, conditions(before, Room(450, 550), silent="m4")) is None
 
 
+@pytest.mark.parametrize(
+    ("count", "added", "retired", "silent"), [(5, [5, 6], [], "m3 m4"), (6, [], ["m5"], "m4")]
+)
+def test_a_replacement_is_not_blamed_for_the_room_that_an_earlier_move_takes(count, added, retired, silent):
+    before = changes.reshaped(grown(count), [machine(at) for at in added], retired)
+    after = changes.replaced(before, "m4", machine(9))
+    assert objection(before, after, conditions(before, Room(900, 100), silent=silent)) is None
+
+
+def test_but_a_second_retirement_needs_room_of_its_own():
+    before = changes.reshaped(grown(6), retire=["m5"])
+    after = changes.reshaped(before, retire=["m4"], may_lower_f=True)
+    assert "no room" in objection(before, after, conditions(before, Room(700, 300)))
+
+
 def test_a_dead_machine_that_is_back_takes_no_puts_yet_and_so_allows_no_failure():
     map = settled(changes.marked(changes.marked(grown(5), "m4", is_dead=True), "m1", is_dead=True))
     reports = {

@@ -1,7 +1,7 @@
 """Whether the disks have room for a move."""
 
-from collections import Counter
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from itertools import chain
 from statistics import median
 from typing import NamedTuple
@@ -22,22 +22,38 @@ class Room(NamedTuple):
 
 
 def overfilled(map: Map, rooms: Mapping[str, Room], *, drops: bool = True) -> list[str]:
-    """The names of the machines to which the move would give too much. `rooms` are by id.
+    """The names of the machines to which the last layout would give too much. `rooms` are by id.
 
     While a machine is away the move `drops` next to nothing, so the new fragments must fit beside the old.
+    What a move that is under way adds is taken to be there already. A later change is not to blame for that.
     """
-    before, after = _shares(map.layouts[0]), _shares(map.layout)
+    first, *later, after = (_shares(it) for it in map.layouts)
+    before = {id: max(it.get(id, 0) for it in (first, *later)) for id in chain(first, *later)}
     if not drops:
-        old, new = _fragments(map.layouts[0]), _fragments(map.layout)
-        added, every = (Counter(id for id, *_ in it) for it in (new - old, new))
-        after = {id: before.get(id, 0) + after[id] * added[id] / count for id, count in every.items()}
-    audio = {id: rooms[id].stored_bytes / before[id] for id in rooms if id in before}
+        before, after = (_piled_shares(it) for it in (map.layouts[:-1], map.layouts))
+    audio = {id: rooms[id].stored_bytes / before[id] for id in rooms if id in first}
     usual = median(audio.values()) if audio else 0
-    growth = {id: audio.get(id, usual) * (after.get(id, 0) - before.get(id, 0)) for id in rooms}
-    growth |= {id: growth[id] - rooms[id].stored_bytes for id in rooms if id not in before}
+
+    def growth(id: str) -> float:
+        if id not in before:
+            return usual * after.get(id, 0) - rooms[id].stored_bytes
+        return audio.get(id, usual) * (after.get(id, 0) - before[id])
+
     return [
-        it.name for it in map.machines if it.id in rooms and growth[it.id] > max(rooms[it.id].spare_bytes, 0)
+        it.name for it in map.machines if it.id in rooms and growth(it.id) > max(rooms[it.id].spare_bytes, 0)
     ]
+
+
+def _piled_shares(layouts: Sequence[Layout]) -> dict[str, float]:
+    """`_shares`, if the fragments of all these layouts are kept."""
+    shares, seen = defaultdict[str, float](float), set[tuple[str, int, int, int]]()
+    for layout in layouts:
+        own, whole = _fragments(layout), _shares(layout)
+        added, every = (Counter(id for id, *_ in it) for it in (own - seen, own))
+        for id, count in added.items():
+            shares[id] += whole[id] * count / every[id]
+        seen |= own
+    return shares
 
 
 def _fragments(layout: Layout) -> set[tuple[str, int, int, int]]:

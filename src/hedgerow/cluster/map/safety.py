@@ -45,6 +45,8 @@ def objection(before: Map, after: Map, conditions: Mapping[str, Condition]) -> s
         or spare_takers(after.layout, len(working)) < 0
     ):
         return f"too few running machines would be left for a quorum. Start or retire {names(failed)} first"
+    if after.layouts == before.layouts:
+        return None
     rooms = {id: it.room for id, it in known.items() if it.room}
     away = failed.intersection(after.layout.machines)
     if full := overfilled(after, rooms):

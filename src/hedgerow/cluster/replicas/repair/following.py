@@ -258,6 +258,7 @@ class Follower:
                 await asyncio.sleep(max(CATCH_UP_POLL_SECONDS, len(self.sources) / CATCH_UP_POLLS_A_SECOND))
 
     async def _take_page(self, source: Source) -> bool:
+        source.node = self._peers.live.node(source.node.id)  # It may have a new address.
         had_begun = self._has_begun
         try:
             request = FeedRequest(

@@ -128,6 +128,7 @@ class Mover:
                 rest_seconds += min(ratio * (time.monotonic() - began), LONGEST_REST_SECONDS)
             except Unavailable as error:
                 logger.debug("cannot move objects now: %s", error)
+                rest_seconds += min(IDLE_REST_RATIO * (time.monotonic() - began), LAGGARD_SECONDS)
             with suppress(TimeoutError):
                 async with asyncio.timeout(rest_seconds):
                     await self._live.newer(map.version)
