@@ -56,3 +56,27 @@ def test_each_outage_has_its_own_time(monkeypatch):
         assert isinstance(answer, Collected)
 
     simulate(0, main)
+
+
+def test_work_is_tried_again_though_no_object_can_be_proved_absent(monkeypatch):
+    why_kept, failures = deletion.why_kept, [Unavailable("a listing was partial")]
+
+    async def probe(_):
+        raise Unavailable("a machine that may have it is silent")
+
+    async def fails_once(engine):
+        if failures:
+            raise failures.pop()
+        return await why_kept(engine)
+
+    async def main(world):
+        process, answer = await world.start(), None
+        monkeypatch.setattr(deletion, "why_kept", fails_once)
+        monkeypatch.setattr(collection, "probe", probe)
+        request = messages.Collect(await process.request(messages.GetEpoch()))
+        while answer is None:
+            with suppress(Unavailable):
+                answer = await process.request(request)
+        assert isinstance(answer, Collected)
+
+    simulate(0, main)

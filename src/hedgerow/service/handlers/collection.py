@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
@@ -16,7 +17,7 @@ from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.storage.objects import Lost
 from hedgerow.storage.silence import probe
-from hedgerow.util.tasks import spawn
+from hedgerow.util.tasks import abandon, spawn
 
 T = TypeVar("T")
 
@@ -114,17 +115,13 @@ async def _reach(engine: Engine, outage: Unavailable) -> None:
         await engine.index.lacking()  # It asks every part.
 
 
-async def _outlasts(engine: Engine, outage: Unavailable) -> bool | None:
-    """Whether what was out of reach comes back in time, or None if all can be reached."""
-    now = asyncio.get_running_loop().time
-    deadline, was_out = now() + messages.OUTAGE_SECONDS, None
+async def _see_through(engine: Engine, outage: Unavailable) -> bool:
+    """Wait until all can be reached. Returns whether something could not."""
+    was_out = False
     while True:
-        try:
+        with suppress(Unavailable):
             await _reach(engine, outage)
             return was_out
-        except Unavailable:
-            if now() >= deadline:
-                return False
         was_out = True
         await asyncio.sleep(_POLL_SECONDS)
 
@@ -135,17 +132,21 @@ async def _persist(
     """Each outage is borne for a while. An object that is gone will hardly come back."""
     now = asyncio.get_running_loop().time
     tries, deadline, outlasted = 0, math.inf, 0
-    while True:
-        try:
-            return await work()
-        except Unavailable as error:
-            tries, deadline = tries + 1, min(deadline, now() + messages.OUTAGE_SECONDS)
-            if tries >= _TRIES and (isinstance(error, Lost) or now() >= deadline):
-                return Failure.of(error)
-            if not isinstance(error, Lost):
-                outages.append(error)
-                if (is_over := await _outlasts(engine, error)) is False:
+    watching: asyncio.Task[bool] | None = None
+    try:
+        while True:
+            try:
+                return await work()
+            except Unavailable as error:
+                if watching and watching.done() and watching.result() and outlasted < _MOST_OUTAGES:
+                    tries, deadline, outlasted, watching = 0, math.inf, outlasted + 1, None
+                tries, deadline = tries + 1, min(deadline, now() + messages.OUTAGE_SECONDS)
+                if tries >= _TRIES and (isinstance(error, Lost) or now() >= deadline):
                     return Failure.of(error)
-                if is_over and (outlasted := outlasted + 1) <= _MOST_OUTAGES:
-                    tries, deadline = 0, math.inf
-        await asyncio.sleep(min(2**tries - 1, _LONGEST_PAUSE_SECONDS))
+                if not isinstance(error, Lost):
+                    outages.append(error)
+                    if not watching or watching.done():
+                        watching = spawn(_see_through(engine, error))
+            await asyncio.sleep(min(2**tries - 1, _LONGEST_PAUSE_SECONDS))
+    finally:
+        abandon([watching] if watching else [])
