@@ -19,9 +19,11 @@
 The longest wait is now 3.3 s, with calls of 0.3 to 3 s. An errand starts only after its holder has renewed its lease, so the request of a program that was ended does not land hours later.
 Once an errand is posted, a refusal that is not recorded becomes `Unavailable`, since the other process may yet land it.
 
+Extension types were at first kept back, in case another program read them otherwise. The notice's hash rules that out, so 0.8.0 passes them on.
+
 **Cost.** One more guard in each append. A program that waits may spend time and memory on another's request. A request that is interrupted may land [until its notice goes](errand_lands_other_values.md).
 
-**Open.** A request with over 4 MiB of data, as sent or expanded, or with extension types, is not passed on, and holds its branch for as long as it needs. A reader who seals the branch waits for the holder too, unless a writer helps.
+**Open.** A request with over 4 MiB of data, as sent or expanded, is not passed on, and holds its branch for as long as it needs. A reader who seals the branch waits for the holder too, unless a writer helps.
 
 | not built | why |
 | --- | --- |

@@ -5,6 +5,8 @@ import socket
 import threading
 from collections import Counter
 
+import pytest
+
 from hedgerow.cluster.calls.link import Link
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.serving import ECHO, Listener, _Caller
@@ -40,4 +42,21 @@ def test_a_name_that_is_slow_to_resolve_has_one_look_up_and_delays_no_other(monk
             await asyncio.gather(listener.close(), *(it.close() for it in links))
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve)
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "::1"])
+def test_a_node_with_a_name_listens_at_either_kind_of_address(address):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("needs IPv6")
+
+    async def main():
+        acceptor = Acceptor(asyncio.Protocol, Node("a", "a.test", "a", "", {}, 1).listen_host(), 0, None)
+        try:
+            socket.create_connection((address, acceptor._socket.getsockname()[1])).close()
+        finally:
+            acceptor.close()
+
     asyncio.run(main())
