@@ -38,9 +38,10 @@ def failures(store, trunk, keys, fn):
 
 def test_a_stale_value_is_no_earlier_success(store, n):
     load(store, n.main, 300)
-    load(store, n.main, 1, 1131)
     store.enrich(n.main, "p", ["y"], double)
     store.branch(n.main).import_rows({"id": ids(300), "x": range(2000, 2300)}, replace=True)
+    load(store, n.main, 1, 1131)
+    store.enrich(n.main, "p", ["y"], double, where="x == 1131")
     assert failures(store, n.main, ["y"], picky) == 297
 
 
