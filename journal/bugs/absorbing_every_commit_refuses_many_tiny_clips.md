@@ -8,4 +8,6 @@
 
 **Cause.** A page of `linked.first_rows` may have nearly twice `MAX_ROWS`, and `links._batches` cuts only by bytes.
 
-**Open.** [The script](scripts/absorbing_every_commit_refuses_many_tiny_clips.py) shows it.
+**Fix.** A tiny clip weighs enough to keep a batch within a request.
+
+**Test.** `test_tiny_clips_are_absorbed_in_batches_that_fit_a_request` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/absorbing_every_commit_refuses_many_tiny_clips.py) first showed it.

@@ -8,4 +8,6 @@
 
 **Cause.** Not traced. The receiver removed the first row and the sender the second, so `Base.of` probably takes the removal for one that the sender has not seen, and sends the sample as new.
 
-**Open.** [The script](scripts/copied_restore_conflicts_with_the_copied_removal.py) shows it.
+**Fix.** That was the cause. If the sender's twin has withdrawn the id too, the receiver's removal counts as seen.
+
+**Test.** The last in `tests/client/admin/test_copy_infers_nothing.py`. [The script](scripts/copied_restore_conflicts_with_the_copied_removal.py) first showed it.

@@ -8,4 +8,6 @@
 
 **Cause.** `copying._absorb` lists only links with no row in the hidden branch, and never sends `Secure`. The digest now falls back on the source, which hides the loss.
 
-**Open.** [The script](scripts/copy_confirms_a_pin_whose_absorbed_audio_is_lost.py) shows it.
+**Fix.** A copy offers the audio of all its linked rows, absorbed or not, and the store verifies what it has. **Cost:** the sender reads those clips once more.
+
+**Test.** `test_a_copy_stores_again_what_the_receiver_has_lost` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/copy_confirms_a_pin_whose_absorbed_audio_is_lost.py) first showed it.

@@ -8,4 +8,6 @@
 
 **Cause.** `replaced_words.words_in` splits a float at its point, and strips the zeros from each half. Keys are compared with a replaced language too.
 
-**Open.** [The script](scripts/export_drops_scores_that_share_a_digit_with_a_correction.py) shows it.
+**Fix.** A decimal number is one word. A key that is a replaced language still takes its field, as such a value always did.
+
+**Test.** `test_a_replaced_word_is_in_no_key_or_number` in `tests/corpus/test_export_holds_up.py`. [The script](scripts/export_drops_scores_that_share_a_digit_with_a_correction.py) first showed it.

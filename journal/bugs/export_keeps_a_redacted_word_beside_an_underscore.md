@@ -8,4 +8,6 @@
 
 **Cause.** `replaced_words._WORD` counts an underscore as a letter.
 
-**Open.** [The script](scripts/export_keeps_a_redacted_word_beside_an_underscore.py) shows it.
+**Fix.** An underscore divides words, and groups of five digits or more also count as one number.
+
+**Test.** `test_a_replaced_word_is_in_no_key_or_number` in `tests/corpus/test_export_holds_up.py`. [The script](scripts/export_keeps_a_redacted_word_beside_an_underscore.py) first showed it.

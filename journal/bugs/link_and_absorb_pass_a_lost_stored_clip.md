@@ -8,4 +8,6 @@
 
 **Cause.** By reading: the stored row is kept, and `healing.vouch_for_rows` is asked only about payloads that a write stores.
 
-**Open.** [The script](scripts/link_and_absorb_pass_a_lost_stored_clip.py) shows it.
+**Fix.** An import by link verifies the stored rows that it meets, and is refused if one is lost. **Cost:** one more probe, and reading those clips.
+
+**Test.** `test_a_link_does_not_confirm_a_stored_clip_that_is_lost` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/link_and_absorb_pass_a_lost_stored_clip.py) first showed it.

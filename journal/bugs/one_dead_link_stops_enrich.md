@@ -8,4 +8,6 @@
 
 **Cause.** The error comes from reading the batch, in `_Worker._read_gaps`, where nothing isolates a sample.
 
-**Open.** [The script](scripts/one_dead_link_stops_enrich.py) shows it.
+**Fix.** Samples with dead links fail, the others are computed, and `SourceChanged` is raised at the end. A worker that reaches no source in 48 batches stops.
+
+**Test.** `test_a_dead_link_keeps_no_other_sample_from_its_key` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/one_dead_link_stops_enrich.py) first showed it.

@@ -2,12 +2,17 @@
 
 import shutil
 
+import pyarrow as pa
 import pytest
 from corpora import jsonl
 from linked import CLIPS, Linked, clips
 
 import hedgerow
 from hedgerow import HedgerowError
+from hedgerow.client.admin import links
+from hedgerow.format.links import UNREAD, Link
+from hedgerow.format.payloads import key_of
+from hedgerow.format.segment import MAX_ROWS
 
 pytestmark = pytest.mark.filterwarnings("ignore:the backup lacks")
 
@@ -139,3 +144,45 @@ def test_a_first_copy_absorbs_the_receivers_links(lab, tmp_path, n):
     sender.pin("main", "v1")
     sender.copy("v1", lab.store)
     without_source(lab, "main")
+
+
+def test_a_copy_stores_again_what_the_receiver_has_lost(lab, tmp_path, n):
+    lab.load()
+    lab.store.pin(n.main, "v1")
+    lab.store.copy("v1", laptop := hedgerow.connect(tmp_path / "laptop"))
+    laptop.create_branch("work", "v1").attach("p", {"id": ["small"], "k": [1]})
+    laptop.pin("work", n.back)
+    for _ in losses(lab, tmp_path):
+        laptop.copy(n.back, lab.store)
+        without_source(lab, "back")
+
+
+def test_a_link_does_not_confirm_a_stored_clip_that_is_lost(lab, tmp_path):
+    lab.load(link=False)
+    max((tmp_path / "store").glob("objects/*/*"), key=lambda path: path.stat().st_size).unlink()
+    with pytest.raises(hedgerow.InvalidInput, match=r"'huge'.* is lost.* not as links"):
+        lab.forge("main", "huge", Link(key_of(CLIPS["huge"]), lab.place, "wavs/huge.wav", 0))
+
+
+def test_lost_links_that_only_history_had_stop_no_restore(lab, tmp_path, n):
+    lab.store.create_branch(n.main)
+    before = objects(tmp_path / "store")
+    lab.forge("main", "a", Link(key_of(CLIPS["large"]), lab.place, "wavs/large.wav", 0))
+    written = [tmp_path / "store" / name for name in objects(tmp_path / "store") - before]
+    lab.store.branch(n.main).remove(["a"])
+    next(path for path in written if path.read_bytes().startswith(b"hedgerow segment")).unlink()
+    assert hedgerow.restore(tmp_path / "store", tmp_path / "restored", timeout=10).lost == 1
+
+
+def test_tiny_clips_are_absorbed_in_batches_that_fit_a_request():
+    unread = {"id": "a", "link": Link(key_of(b"x"), "lab", "a", 0).encode(), "root": "/"}
+    page = pa.table({"unread": pa.array([unread] * (MAX_ROWS + 1), UNREAD)})
+    assert max(map(len, links._batches([page]))) <= MAX_ROWS
+
+
+def test_a_dead_link_keeps_no_other_sample_from_its_key(lab, n):
+    lab.load()
+    (lab.folder / "wavs/large.wav").unlink()
+    with pytest.raises(hedgerow.SourceChanged, match="large"):
+        lab.store.enrich(n.main, "p", ["k"], lambda rows: {"id": rows["id"], "k": [1] * len(rows)})
+    assert lab.at().missing("p", "k").read_all()["id"].to_pylist() == ["large"]

@@ -14,7 +14,7 @@ from hedgerow.format import records
 from hedgerow.format.claims import I64
 from hedgerow.format.published import commit_in, read_op
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
-from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.objects import Lost, epoch_of
 from hedgerow.util.tasks import map_limited
 
 SEGMENTS_AT_ONCE = 256
@@ -34,7 +34,11 @@ async def first_rows(
 
     async def shown(number: int) -> I64:
         addresses = addresses_of(number, segment := linked[number])
-        (record,) = await engine.read_settled([records.OP + (await engine.segments.header(segment)).op_id])
+        try:
+            header = await engine.segments.header(segment)
+        except Lost:  # No commit can read its rows.
+            return addresses[:0]
+        (record,) = await engine.read_settled([records.OP + header.op_id])
         if record and number in read_op(record)[1] and (commit := commit_in(record)):
             return addresses[await (await engine.commits.version(commit)).holds(addresses)]
         has_lost_its_record = epoch_of(segment.object) <= swept.epoch

@@ -155,3 +155,14 @@ def test_so_is_a_detach_that_cannot_be_carried(two):
     two.lab.pin("early", "work")
     with pytest.warns(UserWarning, match="p/k"):
         two.lab.copy("work", two.laptop)
+
+
+def test_a_row_is_restored_as_it_was_before_a_correction_that_never_travelled(two):
+    two.trunk.import_rows(first := {"id": ["a"], "k": [1]})
+    two.send()
+    change(two.trunk, "k", 2)
+    two.trunk.remove(["a"])
+    two.send()
+    two.trunk.import_rows(first, restore=True)
+    two.send()
+    assert cells(two.laptop, "k") == [1]

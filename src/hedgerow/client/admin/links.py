@@ -31,6 +31,8 @@ from hedgerow.service.links import (
 from hedgerow.util.paths import absolute
 
 _BATCH_BYTES = 24 << 20
+_LEAST_BYTES = 2 * _BATCH_BYTES // MAX_ROWS
+"""A smaller clip counts as this, so that a batch fits a request."""
 _BATCHES_AT_ONCE = 4
 _MOST_FINDINGS = 1000
 
@@ -190,7 +192,9 @@ def _heads(session: Session) -> set[str]:
 def _batches(pages: Iterable[pa.Table]) -> Iterator[pa.Table]:
     for page in pages:
         sizes = np.array([payloads.size_of(each.link) for each in listed(page["unread"])])
-        yield from (page[start:stop] for start, stop in pairwise(part_bounds(sizes, _BATCH_BYTES)))
+        yield from (
+            page[start:stop] for start, stop in pairwise(part_bounds(sizes.clip(_LEAST_BYTES), _BATCH_BYTES))
+        )
 
 
 def _unread_anywhere(session: Session, with_absorbed: bool = False) -> Iterator[pa.Table]:

@@ -25,15 +25,17 @@ from hedgerow.client.enrich.compute import PROBES, Computed, Computer
 from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
+from hedgerow.client.links.fetching import fetch, listed
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading import stale
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Done, Job, Samples, Scope, Survey
-from hedgerow.errors import Conflict, EnrichmentFailed, InvalidInput, NotFound, Unavailable
+from hedgerow.errors import Conflict, EnrichmentFailed, InvalidInput, NotFound, SourceChanged, Unavailable
 from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64, Mask
+from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.util.threads import Pool
 
@@ -41,6 +43,7 @@ _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
 _MOST_REPEATS = 3
 """A sample whose inputs change under one worker more often than this is left for a later run."""
+_MOST_DEAD_BATCHES = 48
 _LISTED = 10
 _REPLACED = "fn failed on a row that has since been replaced"
 
@@ -109,10 +112,12 @@ class _Worker:
         )
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
+        self._dead_link: SourceChanged | None = None
+        self._dead_batches = 0
         self._repeats = Counter[str]()
 
     def run(self) -> EnrichmentReport:
-        with stopping_on_sigterm(self._stop), self._link, Pool(1, "hedgerow-enrich") as pool:
+        with stopping_on_sigterm(self._stop), self._link, Pool(2, "hedgerow-enrich") as pool:
             try:
                 self._work(pool)
             finally:
@@ -152,7 +157,7 @@ class _Worker:
             )
             self._computed += len(result)
             self._order.progress(len(result), 0)
-            self._save(loaded, computed, result)
+            pool.submit(self._save, loaded, computed, result).result()  # Signals land here, and not in it.
 
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
@@ -167,9 +172,31 @@ class _Worker:
             return self._survey_stale(task)
         if isinstance(task, Survey):
             return self._recount(task) if task.recounts else self._survey(task)
-        if len((loaded := self._read_gaps(task.id, task.samples)).rows):
+        try:
+            loaded = self._read_gaps(task.id, task.samples)
+        except SourceChanged:
+            return self._without_dead_links(task)
+        if len(loaded.rows):
             return loaded
         return Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped)
+
+    def _without_dead_links(self, batch: protocol.Batch) -> Done:
+        """Those samples fail, and the others are handed back. A worker that reaches no source at all stops."""
+        request = protocol.ReadGaps(self._job, batch.samples, ["payload"], self._order.batch_bytes)
+        gaps, found = self._session.exchange_links(request)
+        assert found is not None
+        dead = {}
+        if LINK in found.column_names:
+            linked = found.filter(found[LINK].is_valid())
+            fetched = zip(linked[ADDRESS].to_pylist(), fetch(listed(linked[LINK])), strict=True)
+            dead = {address: each for address, each in fetched if isinstance(each, SourceChanged)}
+        self._dead_link = self._dead_link or next(iter(dead.values()), None)
+        self._dead_batches += len(dead) == len(found)
+        if self._dead_link and self._dead_batches > _MOST_DEAD_BATCHES and not self._computed:
+            raise self._dead_link
+        others = np.setdiff1d(found[ADDRESS].to_numpy(), list(dead))
+        todo = [*([Samples.of(others)] if len(others) else []), *filter(None, [gaps.rest])]
+        return Done(batch.id, todo, failed={address: f"SourceChanged: {it}" for address, it in dead.items()})
 
     def _is_in_doubt(self) -> bool:
         return bool(self._computer.streak) or (self._order.life.is_doubted and not self._computed)
@@ -362,9 +389,11 @@ class _Worker:
             summary = f"fn failed on {total:,} of the samples, which stay missing"
         else:
             return
+        if self._dead_link and self._dead_link.id in failures:
+            raise self._dead_link
         if total:
-            listed = [f"{sample!r} ({reason})" for sample, reason in list(failures.items())[:_LISTED]]
-            message = f"{summary}: {', '.join(listed)}{', ...' * (total > len(listed))}"
+            named = [f"{sample!r} ({reason})" for sample, reason in list(failures.items())[:_LISTED]]
+            message = f"{summary}: {', '.join(named)}{', ...' * (total > len(named))}"
             raise EnrichmentFailed(message, total, failures, report) from computer.last_error
 
 

@@ -23,7 +23,10 @@ _MOST_NAMED_CHARACTERS = 1000
 _ROWS_AT_ONCE = 1024
 _NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|sp)$")  # as aligners mark silence and noise
 _UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff"
-_WORD = re.compile(rf"[^\W{_UNSPACED}]+|\w")  # In a script without spaces, each character counts as one.
+# In a script without spaces, each character counts as one.
+_WORD = re.compile(rf"\d+\.\d+|[^\W_{_UNSPACED}]+|[^\W_]")
+_GROUPED_DIGITS = re.compile(r"\d+(?:[-,./() ]{1,2}\d+)+")
+_LEAST_JOINED_DIGITS = 5
 
 
 def columns_in(schema: pa.Schema) -> list[str]:
@@ -110,14 +113,17 @@ def _spells_only(alignment: str | None, text: object) -> bool:
 
 
 def words_in(value: object) -> set[str]:
-    """Those of an object's keys too, and the digits of numbers, which have lost any zeros in front."""
+    """Those of an object's keys too, and numbers. Those have no zeros in front, and 555-1234 is also 5551234."""
     if isinstance(value, dict | list):
         return set[str]().union(
             *map(words_in, [*value, *value.values()] if isinstance(value, dict) else value)
         )
     if type(value) in (int, float):
         value = str(value).removesuffix(".0")
-    words = _WORD.findall(value.casefold()) if isinstance(value, str) else []
+    if not isinstance(value, str):
+        return set()
+    joined = (re.sub(r"\D", "", each) for each in _GROUPED_DIGITS.findall(value) if not _WORD.fullmatch(each))
+    words = _WORD.findall(value.casefold()) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
     return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
 
 

@@ -33,7 +33,7 @@ _ROWS_AN_ID = 8
 
 
 class Offer(NamedTuple):
-    """The large payloads of an import, once the store has sound copies of them."""
+    """The large payloads of an import, once the store has sound copies of them. Those of links have no chunks."""
 
     claims: Claims
     keys: Mapping[int, bytes]
@@ -67,13 +67,13 @@ async def vouch_for_rows(engine: Engine, target: Version | None, offer: Offer, *
     async for group, stored in layouts.read(engine.segments, rows[present], ["id", APART]):
         aparts = stored[APART].to_pylist() if APART in stored else []
         for at, id, apart in zip(present[group].tolist(), stored["id"].to_pylist(), aparts, strict=False):
-            if apart and apart.startswith(offered[at]):
+            if apart and apart.startswith(offered[at]) and not payloads.is_link(apart):
                 same.append(apart)
                 named |= {
                     name.hex(): id for number, name, *_ in payloads.places(apart) if number not in known
                 }
     lost = await secure(engine.objects, named)
-    if lost or is_new:
+    if known and (lost or is_new):
         with suppress(Unavailable):  # Those rows may be lost or collected, and the import does not need them.
             same += await _of_any_branch(engine, claims, known)
         await _rebuild_named(engine, same, offer, known)
@@ -83,8 +83,8 @@ async def vouch_for_rows(engine: Engine, target: Version | None, offer: Offer, *
             raise Unavailable(f"{where} cannot be reached")
         raise InvalidInput(
             f"{where} is lost or damaged, and this import has too little to rebuild that object. "
-            "Import at once all the clips that were stored with it, unless 0.5.0 stored them. Or remove the row and "
-            "import it with restore=True"
+            "Import at once all the clips that were stored with it, and not as links, unless 0.5.0 stored them. "
+            "Or remove the row and import it with restore=True"
         )
 
 

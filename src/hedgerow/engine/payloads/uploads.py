@@ -111,6 +111,11 @@ class Rows:
         Their audio is then safe, both where they name it and where any target's rows with the same audio do.
         """
         await require_places(attempt.engine.refs, self._places)
+        if self._links and target:
+            keys = {at: link[:KEY_BYTES] for at, link in self._links.items()}
+            await healing.vouch_for_rows(
+                attempt.engine, target, healing.Offer(self._claims, keys, {}, {}), is_new=False
+            )
         stored = await self._stored(attempt, target) if self._keys else {}
         column = payloads.spread(stored | self._links, len(self._table))
         return self._table.add_column(self._table.column_names.index("payload") + 1, APART, column)

@@ -84,6 +84,8 @@ class Base(NamedTuple):
         rows = changes.changed | returning
         for column in "", *pin.keys():
             out = kept_out(theirs, pin, rows | changes.values.get(column, NONE), column)
+            # A withdrawal is of the id, though each store made it on the row that it had then.
+            out -= NONE if column else withdrawn(ours, out & returning)
             dropped |= out - kept_out(ours, pin, out, column)
         replaced = _replaced(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         return cls(theirs, changes, dropped, there - dropped, replaced)
