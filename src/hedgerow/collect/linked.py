@@ -22,8 +22,8 @@ SEGMENTS_AT_ONCE = 256
 
 async def first_rows(
     engine: Engine, entries: AsyncIterator[tuple[int, Segment | None]]
-) -> tuple[dict[int, I64], int]:
-    """The shown addresses of the first few segments that have links, and the last number that it looked at."""
+) -> tuple[dict[int, I64], int, int]:
+    """The shown addresses of the first few segments that have links, the last number seen, and how many are lost."""
     swept, _ = await keys.load(engine.refs, keys.SWEPT, Swept())  # Before the entries, which a sweep erases.
     linked, number, rows = dict[int, Segment](), 0, 0
     async for number, segment in entries:
@@ -32,16 +32,17 @@ async def first_rows(
             if (rows := rows + segment.size) >= MAX_ROWS or len(linked) == SEGMENTS_AT_ONCE:
                 break
 
-    async def shown(number: int) -> I64:
+    async def shown(number: int) -> I64 | None:
         addresses = addresses_of(number, segment := linked[number])
         try:
             header = await engine.segments.header(segment)
         except Lost:  # No commit can read its rows.
-            return addresses[:0]
+            return None
         (record,) = await engine.read_settled([records.OP + header.op_id])
         if record and number in read_op(record)[1] and (commit := commit_in(record)):
             return addresses[await (await engine.commits.version(commit)).holds(addresses)]
         has_lost_its_record = epoch_of(segment.object) <= swept.epoch
         return addresses if has_lost_its_record else np.zeros(0, np.int64)
 
-    return dict(zip(linked, await map_limited(shown, linked), strict=True)), number
+    rows = {n: it for n, it in zip(linked, await map_limited(shown, linked), strict=True) if it is not None}
+    return rows, number, len(linked) - len(rows)

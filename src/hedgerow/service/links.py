@@ -52,10 +52,13 @@ class ListUnreadIds(Request[None], frozen=True):
     commit: str
 
 
-class ListAllUnread(Request[int], frozen=True):
-    """As `ListUnread`, for the rows of any commit in the next few segments. The answer is the next `after`, or 0."""
+class ListAllUnread(Request[tuple[int, int]], frozen=True):
+    """As `ListUnread`, for the rows of any commit in the next few segments.
 
-    answer = int
+    The answer is the next `after`, or 0, and how many of those segments are lost.
+    """
+
+    answer = tuple[int, int]
     cost = Cost("scan", NAMES_BYTES)
     after: Position
     with_absorbed: bool = False

@@ -124,7 +124,7 @@ def check(session: Session, report: Checked) -> Checked:
     """Reads the source of each clip that any commit shows, and adds to the report."""
     try:
         failed = [np.zeros(0, np.int64)]
-        for addresses, failures in _read_sources(_unread_anywhere(session)):
+        for addresses, failures in _read_sources(_unread_anywhere(session, report=report)):
             report.linked += len(addresses)
             failed.append(addresses[list(failures)])
         left = np.sort(np.concatenate(failed))
@@ -197,12 +197,16 @@ def _batches(pages: Iterable[pa.Table]) -> Iterator[pa.Table]:
         )
 
 
-def _unread_anywhere(session: Session, with_absorbed: bool = False) -> Iterator[pa.Table]:
+def _unread_anywhere(
+    session: Session, with_absorbed: bool = False, report: Checked | None = None
+) -> Iterator[pa.Table]:
     """A row comes once, however many commits show it."""
     after, has_more = 0, bool(places(session))
     while has_more:
-        after, found = session.exchange(ListAllUnread(after, with_absorbed))
+        (after, lost), found = session.exchange(ListAllUnread(after, with_absorbed))
         has_more = after > 0
+        if lost and report:
+            report.findings.append(Finding("source", "", "not every source was read: some links are lost"))
         if found:
             yield found
 

@@ -27,7 +27,7 @@ async def hold_objects(engine: Engine, request: protocol.HoldObjects) -> None:
 
 @handler
 async def count_unread(engine: Engine, request: protocol.CountUnread) -> list[int | None]:
-    rows, last = await linked.first_rows(engine, logparts.chosen(engine, request.segments))
+    rows, last, _ = await linked.first_rows(engine, logparts.chosen(engine, request.segments))
 
     async def count(number: int) -> int | None:
         return len(await absorbed.left(engine, rows[number], request.absorbed)) if number in rows else None

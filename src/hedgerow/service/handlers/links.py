@@ -72,12 +72,12 @@ async def list_unread_ids(engine: Engine, request: links.ListUnreadIds, data: pa
 
 
 @handler
-async def list_all_unread(engine: Engine, request: links.ListAllUnread) -> tuple[int, pa.Table]:
+async def list_all_unread(engine: Engine, request: links.ListAllUnread) -> tuple[tuple[int, int], pa.Table]:
     end, _ = await keys.load(engine.refs, records.LOG_END, 0)
     entries = logparts.entries(engine, request.after + 1, min(end, request.after + _ENTRIES_A_LISTING))
-    rows, last = await linked.first_rows(engine, entries)
+    rows, last, lost = await linked.first_rows(engine, entries)
     addresses = np.concatenate([np.zeros(0, np.int64), *rows.values()])
-    return last, await absorbed.unread_among(engine, addresses, request.with_absorbed)
+    return (last, lost), await absorbed.unread_among(engine, addresses, request.with_absorbed)
 
 
 @handler
