@@ -8,4 +8,6 @@
 
 **Cause.** `links.count` and `ListAllUnread` raise at the first lost segment, and `backups.restore` does not catch that.
 
-**Open.** [The script](scripts/restore_times_out_on_lost_links_that_only_history_has.py) shows it.
+**Fix.** The listing of links passes over a lost segment, and `check` says so.
+
+**Test.** `test_lost_links_that_only_history_had_stop_no_restore` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/restore_times_out_on_lost_links_that_only_history_has.py) first showed it.

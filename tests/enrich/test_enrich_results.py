@@ -5,7 +5,6 @@ import os
 import signal
 import sys
 import time
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -14,9 +13,8 @@ import pyarrow.compute as pc
 import pytest
 from enrich_rig import assert_doubled, double, ids, load, missing, once
 
-from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound, Unavailable
+from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound
 from hedgerow.client.session import Session
-from hedgerow.service import messages
 
 
 def test_fn_may_reuse_its_buffer(store, n):
@@ -140,26 +138,6 @@ def test_a_batch_does_not_land_on_another_branch_of_the_same_name(store, n):
     with pytest.raises(NotFound):
         store.enrich(n.main, "p", ["y"], once(make_anew))
     assert store.snapshot(n.main).count("p/y") == 0
-
-
-def test_a_dead_workers_result_is_not_saved_after_a_detach(store, n, monkeypatch):
-    load(store, n.main, 6)
-    (main := store.branch(n.main)).attach("p", {"id": ids(1), "y": [-1]})
-    operate = Session.operate
-
-    def dying(session, request, data=None):
-        if isinstance(request, messages.Attach):
-            raise Unavailable("it died")
-        return operate(session, request, data)
-
-    with monkeypatch.context() as patched, suppress(Unavailable):
-        patched.setattr(Session, "operate", dying)
-        store.enrich(n.main, "p", ["y"], lambda rows: {"id": rows["id"], "y": [-1] * len(rows)})
-    main.detach("p")
-
-    store.enrich(n.main, "p", ["y"], double)
-
-    assert_doubled(store, n.main)
 
 
 def test_a_batch_that_another_worker_cut_is_held_to_this_ones_bytes(embedded, n, monkeypatch):

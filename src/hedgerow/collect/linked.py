@@ -44,5 +44,5 @@ async def first_rows(
         has_lost_its_record = epoch_of(segment.object) <= swept.epoch
         return addresses if has_lost_its_record else np.zeros(0, np.int64)
 
-    rows = {n: it for n, it in zip(linked, await map_limited(shown, linked), strict=True) if it is not None}
-    return rows, number, len(linked) - len(rows)
+    found = {n: it for n, it in zip(linked, await map_limited(shown, linked), strict=True) if it is not None}
+    return found, number, len(linked) - len(found)

@@ -80,6 +80,14 @@ def test_work_that_saw_a_copied_revert_merges_back(two, column):
     assert cells(two.lab, column) == [2]
 
 
+@pytest.mark.xfail(strict=True, reason="a detach would take the values of the row's earlier payloads too")
+def test_so_does_a_value_of_a_corrected_row(two):
+    two.trunk.import_rows({"id": ["a"], "payload": [b"1"], "k": [0]})
+    two.send()
+    change(two.trunk, "k", 1)
+    test_work_that_saw_a_copied_revert_merges_back(two, "p/k")
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin(two, seed):
     chance, commits = random.Random(seed), []
