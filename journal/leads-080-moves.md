@@ -25,7 +25,7 @@ No changed test of these parts is less strict than before. `test_a_part_that_is_
 
 ## Leads
 
-- `status` once said that four nearly empty disks "take no more". A mover counts a machine whose call failed among those without room.
+- In two replacements, `status` briefly said that disks with ample room "take no more". A mover counts a machine whose call failed among those without room.
 - By reading: on large disks that are over nine tenths full, a successor with an equal disk is never admitted.
 - `retire` records the retirement, and only later that the machine is given up. If it was already called dead, the move may end in between, with no roll call.
 - Other code that waits for `Absent` gets `Unavailable` while a machine may have last copies: `cells/dating.py`, `history/holdings.py`, `collect/counts.py`, and a backup beside forced deletes.

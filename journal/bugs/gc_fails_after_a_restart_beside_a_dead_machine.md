@@ -11,4 +11,4 @@ In the same state, `snapshot` or `pin` of a whole commit id that never existed t
 
 [The script](scripts/gc_fails_after_a_restart_beside_a_dead_machine.py).
 
-**Open.**
+**Open.** `gc` and `check` now try again whatever the probe says, but the script has not been run since. The probe and the unknown commit remain.

@@ -13,4 +13,4 @@ A model that tested the changes of machines found it before 0.8.0. Release 0.7.0
 
 [The script](scripts/replace_is_refused_in_the_middle_of_a_move.py) has both stories.
 
-**Open.**
+**Fixed.** The guard now weighs only the room that a change takes itself. In the first story both replacements are then accepted, and the move ends. The second was not run again.
