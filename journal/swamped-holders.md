@@ -9,7 +9,7 @@
 | A holder keeps each epoch's catalog sorted in memory, and answers waiting questions together. Two late reads at a time may ask everyone. Abandoned questions are dropped. | 85 | not in 216 s |
 | Claims are read many to a call, small objects whole, in rounds of 4,096. A helper is left only if it is far slower than most. | 1,000 | 201 s |
 | Machines that lacked most of a call are asked last. **Not kept.** | 950 | 202 s |
-| Repair and moves give way while the index waits for processors more than it runs | 1,900 | 107 s |
+| Repair and moves give way while the index waits for processors more than it runs | 2,400 | 98 s, and 107 s if the scrub does not |
 
 **Wrong guesses.** We expected the first row to be enough. It ended the feedback, but two calls for each write, made again by each holder, were still too slow. We then blamed reads that miss, which made no difference. Pausing the keepers by hand showed that repair took three quarters of the processors.
 

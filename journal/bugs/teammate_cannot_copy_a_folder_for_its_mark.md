@@ -8,6 +8,6 @@
 
 **Cause.** `put_mark` takes that file's rights from the umask, and not from its folder.
 
-**Script.** `scripts/teammate_cannot_copy_a_folder_for_its_mark.py`.
+**Fix.** It takes those of its folder.
 
-**Open.**
+**Test.** `tests/storage/test_several_users.py`.
