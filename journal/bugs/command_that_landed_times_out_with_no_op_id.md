@@ -8,4 +8,6 @@
 
 **Cause.** Both read after the write, only for a note: `making_branch` in `cli/novelty.py`, and `snapshot.count()` in `cli/refs.py`. That read's failure becomes the command's.
 
-**Open.** [The script](scripts/command_that_landed_times_out_with_no_op_id.py) shows both.
+**Fix.** A failure of that read only drops the note.
+
+**Test.** `tests/client/test_refusals_are_final.py`.

@@ -9,4 +9,6 @@ A decimal column that is compared with a float column is rounded too: that same 
 
 **Cause.** `filters/text.py` reads a number with a point by `ast.literal_eval`, which makes a float64 of it. `comparisons.compare_columns` has no rule for a decimal beside a float.
 
-**Open.** [The script](scripts/filter_text_rounds_its_number_for_an_exact_column.py) shows it.
+**Fix.** A number that a float would change is read as a decimal. A decimal column and a float one are compared as floats, and a tie as decimals.
+
+**Test.** `tests/client/test_exact_or_refused.py`.

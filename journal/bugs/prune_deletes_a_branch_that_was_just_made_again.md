@@ -8,4 +8,6 @@
 
 **Cause.** `delete_merged` in `client/admin/pruning.py` tells branches apart by their heads alone.
 
-**Open.** [The script](scripts/prune_deletes_a_branch_that_was_just_made_again.py) shows it.
+**Fix.** The delete also names the time at which the branch was last updated.
+
+**Test.** `tests/client/test_refusals_are_final.py`.

@@ -11,4 +11,6 @@
 
 **Cause.** `delete_merged` sends `DeleteBranches` by `Session.call`, so nothing bars its tries. `create_ref` sorts the filter for `Intent.request`, but `Intent.call` and the client's `BarTries` hash it as it was given.
 
-**Open.** [The script](scripts/refused_prune_or_subset_lands_later.py) shows both.
+**Fix.** After an unanswered try, a prune resubmits each refused delete alone, which bars it. A call's hash leaves the filter out.
+
+**Test.** `tests/client/test_refusals_are_final.py`.

@@ -8,4 +8,6 @@
 
 **Cause.** `here_or_by_deputy` in `engine/operations/allowance.py` swallows the deputy's `Unavailable` and serves the request again. `Deputy._hand_over` does the same between nodes. An unsaved refusal then reaches a client that knows of no unanswered try, and so bars none. A folder's errands turn such a refusal into `Unavailable`.
 
-**Open.** [The script](scripts/refused_write_lands_later_through_its_deputy.py) shows it.
+**Fix.** Once a deputy has failed, a refusal that is not recorded is `Unavailable`. The client then bars the earlier tries.
+
+**Test.** `tests/client/test_refusals_are_final.py`.

@@ -8,4 +8,6 @@
 
 **Cause.** `perform` checks the joint length of message and author before it looks for the op record.
 
-**Open.** [The script](scripts/replay_by_a_longer_author_is_refused.py) shows it.
+**Fix.** The length is refused only if the op id has no record.
+
+**Test.** `tests/client/test_refusals_are_final.py`.

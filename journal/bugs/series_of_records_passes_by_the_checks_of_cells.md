@@ -8,4 +8,6 @@
 
 **Cause.** `tables.as_table` checks the cells of dicts and DataFrames only. A Series goes to `pa.table` as an Arrow stream.
 
-**Open.** [The script](scripts/series_of_records_passes_by_the_checks_of_cells.py) shows it.
+**Fix.** A Series is checked as one column of records.
+
+**Test.** `tests/client/test_exact_or_refused.py`.

@@ -1,7 +1,8 @@
 """Cells, ids and times that another library or the shell would take for something else."""
 
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
+from decimal import Decimal
 
 import duckdb
 import pandas as pd
@@ -79,3 +80,37 @@ def test_the_ids_that_head_prints_can_be_pasted_into_a_shell(store, tmp_path):
 def test_the_last_time_of_all_has_yet_to_come(store):
     with pytest.raises(InvalidInput, match="has yet to come"):
         store.snapshot("main", at=datetime.max.replace(tzinfo=UTC))
+
+
+def test_the_cells_of_a_series_of_records_are_checked(store):
+    cells = [{"id": "a", "at": date(2024, 1, 1)}, {"id": "b", "at": datetime(2024, 1, 1, 9)}]
+    with pytest.raises(InvalidInput):
+        store.branch("main").import_rows(pd.Series(cells))
+    store.branch("main").import_rows(pd.Series(cells[1:]))
+    assert store.snapshot("main").head().to_pylist() == cells[1:]
+
+
+@pytest.mark.parametrize(
+    ("where", "ids"),
+    [
+        ("x == 1.000000000000000001", "a"),
+        ("x in [1.000000000000000001, 0.5, 7, None]", "a"),
+        ("x > -1.000000000000000001", "ab"),
+        ("y == 1.000000000000000001", "ab"),
+        ("n == 9007199254740993.0", "a"),
+        ("y < 1e999 and y > 1e-999", "ab"),
+        ("x == y", "b"),
+        ("y < x", "a"),
+    ],
+)
+def test_a_filter_rounds_no_number_for_an_exact_column(store, where, ids):
+    x = pa.array([Decimal("1.000000000000000001"), 1], pa.decimal128(38, 18))
+    store.branch("main").import_rows({"id": ["a", "b"], "x": x, "y": [1.0, 1.0], "n": [2**53 + 1, 2**53]})
+    assert store.snapshot("main").head(where=where)["id"].to_pylist() == list(ids)
+
+
+def test_dots_after_a_link_lead_above_its_target(tmp_path):
+    (tmp_path / "real/inner").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "real/inner")
+    hedgerow.connect(tmp_path / "real/store").create_branch("main")
+    assert hedgerow.connect(f"{tmp_path}/link/../store").branches() == ["main"]

@@ -56,8 +56,8 @@ def unanswered_removes(point, among):
 
 def check_merge(merge):
     head, source = merge.parents
-    commit, names = merge.commit, [{place.name for place in it.shown} for it in (head, source, merge)]
-    assert names[0] & names[1] <= names[2], "it drops what both sides show"
+    commit = merge.commit
+    assert head.shown.keys() & source.shown.keys() <= merge.shown.keys(), "it drops what both sides show"
     assert len(head.shown.keys() - merge.shown.keys()) <= commit.removed
     known = set().union(merge.shown.items(), *(each.shown.items() for each in had(head)))
     unseen = source.shown.items() - known

@@ -70,7 +70,7 @@ def run(seed, settings=()):
     simulate(seed, lambda world: NotedStory(world).run(), [*DEEP_TREES, *settings])
 
 
-@pytest.mark.parametrize("seed", range(SEEDS // 4))
+@pytest.mark.parametrize("seed", sorted({*range(SEEDS // 4), 17, 21}))
 def test_no_note_is_lost(seed, caplog):
     run(seed, IN_BULK if seed % 2 else ())
     assert_no_surprises(caplog)

@@ -54,9 +54,10 @@ def making_branch(store: Store, name: str) -> Iterator[None]:
         is_new = False  # To ask again would take as long again.
         raise
     finally:
-        if is_new and store.session.call(GetRef(name)):
-            close = _close(name, _branches_near(store, name))
-            click.echo(f"Made a new branch {safe(repr(name))}.{_question(close)}", err=True)
+        with suppress(hedgerow.HedgerowError):  # The note is not worth the command's outcome.
+            if is_new and store.session.call(GetRef(name)):
+                close = _close(name, _branches_near(store, name))
+                click.echo(f"Made a new branch {safe(repr(name))}.{_question(close)}", err=True)
 
 
 def is_store(folder: Path) -> bool:

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
 from typing import Literal
 
 import click
 
-from hedgerow import Store
+from hedgerow import HedgerowError, Store
 from hedgerow.cli.options import json_option, message_option, op_id_option, store_option
 from hedgerow.cli.output import counts_of, describe_counts, echo_json, echo_table, exact, exact_time
 
@@ -70,7 +71,9 @@ def pin(
     if as_json:
         echo_json({"pin": name, "commit": snapshot.id})
     else:
-        rows = "" if where is None else f": {snapshot.count():,} rows"
+        rows = ""
+        with suppress(HedgerowError):  # The pin is made, whatever becomes of this read.
+            rows = "" if where is None else f": {snapshot.count():,} rows"
         click.echo(f"Pinned {snapshot.id} as {exact(name)}{rows}")
 
 

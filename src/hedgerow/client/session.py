@@ -25,8 +25,8 @@ from hedgerow.errors import (
     Unsettled,
 )
 from hedgerow.format.links import LINK
-from hedgerow.service.fingerprints import fingerprint
-from hedgerow.service.messages import BarTries, ImportRows, Operation
+from hedgerow.service.fingerprints import call_of
+from hedgerow.service.messages import BarTries, DeleteBranches, ImportRows, Operation
 from hedgerow.util import giving_up
 from hedgerow.util.names import public
 
@@ -109,7 +109,7 @@ class Session:
     ) -> Any:
         """A refusal that is not recorded is final only once no earlier try can land. So bar those first."""
         try:
-            ticket = self.call(BarTries(request.op_id, request.target, fingerprint(request, "")))
+            ticket = self.call(BarTries(request.op_id, request.target, call_of(request)))
         except Unavailable as error:
             raise Unavailable(
                 f"{error}, after a refusal that is not final: {refusal}", request.op_id
@@ -155,8 +155,10 @@ class Session:
                 request = msgspec.structs.replace(request, ticket=barred.ticket)
                 continue
             except Unavailable as error:
-                if isinstance(request, Operation) and not isinstance(error, Unreached):
-                    doubted.add(request.op_id)
+                if isinstance(request, Operation | DeleteBranches) and not isinstance(error, Unreached):
+                    doubted.update(
+                        it.op_id for it in ([request] if isinstance(request, Operation) else request.deletes)
+                    )
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
                     deadline = max(deadline, error.moved_at + timeout)
                 if is_given_up() and time.monotonic() - began >= _GIVEN_UP_SECONDS:

@@ -27,6 +27,7 @@ from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
 from hedgerow.filters import Where, parse
 from hedgerow.service import messages
+from hedgerow.util.paths import absolute
 
 T = TypeVar("T")
 
@@ -86,7 +87,7 @@ def restore(
 def _folder(given: object) -> Path:
     if not (path := _path("the backup's folder", given)) or "://" in path:
         raise InvalidInput(f"a backup is a folder, not {path!r}")
-    return Path(os.path.abspath(path))
+    return Path(absolute(path))
 
 
 def _session(
@@ -110,7 +111,7 @@ def _session(
         raise InvalidInput(
             f"{target!r} looks like a cluster: start it with {SCHEME}, or with ./ to make a folder"
         )
-    return Session(os.path.abspath(target), None, None, timeout)
+    return Session(absolute(target), None, None, timeout)
 
 
 def _path(what: str, given: object) -> str:

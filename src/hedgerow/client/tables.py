@@ -36,6 +36,9 @@ def as_table(data: Any) -> pa.Table:
             unnamed = frame.index.set_names([None] * frame.index.nlevels)  # A name may be a level's number.
             levels = [(name, unnamed.get_level_values(at)) for at, name in enumerate(frame.index.names)]
             data = with_kept_cells(make, [*frame.items(), *levels])
+        elif isinstance(data, loaded("pandas", "Series")):
+            records = {"records": data}
+            data = with_kept_cells(partial(pa.table, records), records.items()).column(0)
         elif isinstance(data, loaded("polars", "DataFrame")):
             for series in data:
                 require_no_objects(series)

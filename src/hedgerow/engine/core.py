@@ -108,6 +108,8 @@ class Engine:
     lookups: Lookups = field(default_factory=Lookups)
     reverts: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
+    revert_ids: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
+    """By their op ids."""
     reverted_merges: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     witnesses: Cache[int] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """What `notes.reverted` has found out about each reverted merge: its id, and a segment that its source saw."""

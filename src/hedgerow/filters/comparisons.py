@@ -77,6 +77,8 @@ def compare_columns(
 ) -> tuple[pc.Expression, int] | None:
     """Where Arrow's own rules differ, the comparison, and how often it has a side. Arrow's NaN equals nothing."""
     floats = [types.is_floating(type) for _, type in sides]
+    if any(floats) and any(types.is_decimal(type) for _, type in sides):
+        return _compare_with_decimal(function, _Grid(sides[floats[0]][1]).type, *sides), 4
     is_long = any(type in (pa.int64(), pa.uint64()) for _, type in sides)
     if not (function in ("equal", "not_equal") if all(floats) else any(floats) and is_long):
         return None
@@ -90,6 +92,21 @@ def compare_columns(
         for (column, _), rounded, is_float in zip(sides, (a, b), floats, strict=True)
     )
     return call("if_else", a == b, call(function, *exact), call(function, a, b)), 4
+
+
+def _compare_with_decimal(
+    function: str, decimal: pa.DataType, *sides: tuple[pc.Expression, pa.DataType]
+) -> pc.Expression:
+    """Only text is rounded to the nearest float. That of a tie is read as it is written, which fits the decimal."""
+    wide, text = pa.decimal256(76, decimal.scale), pa.string()
+    a, b = ((each.cast(text) if types.is_decimal(type) else each).cast(pa.float64()) for each, type in sides)
+    exact = (
+        (
+            column if types.is_decimal(type) else call("if_else", a == b, rounded, pc.scalar(0.0)).cast(text)
+        ).cast(wide)
+        for (column, type), rounded in zip(sides, (a, b), strict=True)
+    )
+    return call("if_else", a == b, call(function, *exact), call(function, a, b))
 
 
 def among(column: pc.Expression, type: pa.DataType, values: pa.Array, skip_nulls: bool) -> pc.Expression:

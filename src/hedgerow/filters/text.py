@@ -17,6 +17,7 @@ from hedgerow.filters.steps import MAX_STEPS
 
 MAX_CHARACTERS = 1 << 17
 _MAX_COPIES = 16
+_DIGITS = 76
 
 _OPERATORS: dict[type[ast.AST], Callable[[Any, Any], Any]] = {
     ast.And: operator.and_,
@@ -62,12 +63,33 @@ def parse_where(text: str) -> pc.Expression:
 
 
 def _parse(text: str) -> ast.expr:
-    """With names as they are written. Python's parser normalises them, and so would name another column."""
+    """With names and numbers as they are written. Python's parser normalises the ones, and rounds the others."""
     tree, lines = ast.parse(text, mode="eval").body, text.encode().splitlines()
+
+    def written(node: ast.expr) -> str:
+        return lines[node.lineno - 1][node.col_offset : node.end_col_offset].decode()
+
     for node in ast.walk(tree):
         if isinstance(node, ast.Name):
-            node.id = lines[node.lineno - 1][node.col_offset : node.end_col_offset].decode()
+            node.id = written(node)
+        elif isinstance(node, ast.Constant) and isinstance(node.value, float):
+            node.kind = written(node)
     return tree
+
+
+def _literal(node: ast.expr) -> Any:
+    """A number that a float would change is a decimal, if Arrow has one for it."""
+    match node:
+        case ast.List(items) | ast.Tuple(items):
+            return list(map(_literal, items))
+        case ast.UnaryOp(ast.USub() | ast.UAdd() as sign, ast.Constant(float()) as operand):
+            if isinstance(number := _literal(operand), Decimal):
+                return number.copy_negate() if isinstance(sign, ast.USub) else number
+        case ast.Constant(float(value), str(text)) if 10**-_DIGITS < value < 10**_DIGITS:
+            exact = Decimal(text)
+            if exact != Decimal(repr(value) if value < 2**53 else value) and len(f"{exact:f}") <= _DIGITS:
+                return Decimal(f"{exact:f}")
+    return ast.literal_eval(node)
 
 
 def _joins(node: ast.AST) -> int:
@@ -102,7 +124,7 @@ def _comparison(left: ast.expr, op: ast.cmpop, right: ast.expr) -> pc.Expression
         case ast.Is() | ast.IsNot(), ast.Constant(None):
             found = _expression(left).is_null()
         case ast.In() | ast.NotIn(), ast.List() | ast.Tuple():
-            found = _membership(_expression(left), ast.literal_eval(right))
+            found = _membership(_expression(left), _literal(right))
         case _ if type(op) in _OPERATORS:
             return _OPERATORS[type(op)](_expression(left), _expression(right))
         case _:
@@ -117,13 +139,16 @@ def _membership(column: pc.Expression, values: Sequence[Any]) -> pc.Expression:
 
 
 def _value(node: ast.expr) -> pc.Expression:
-    if not isinstance(value := ast.literal_eval(node), str | bytes | int | float):
+    if not isinstance(value := _literal(node), str | bytes | int | float | Decimal):
         raise ValueError  # Comparing with None would keep no row.
     return pc.scalar(_arrays([value])[0][0])
 
 
 def _arrays(values: Sequence[Any]) -> list[pa.Array]:
     """One, unless no type holds them all exactly, as with 0.5 and 2**63."""
+    if decimals := [each for each in values if isinstance(each, Decimal)]:
+        rest = [each for each in values if not isinstance(each, Decimal)]
+        return [pa.array(decimals), *(_arrays(rest) if rest else [])]
     with suppress(pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
         return [pa.array(values)]
     whole = [Decimal(each) for each in values if isinstance(each, int)]

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from itertools import takewhile
 from typing import Protocol
 
 from hedgerow.errors import Unavailable
@@ -10,7 +9,7 @@ from hedgerow.format.claims import SLOTS
 from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.slots import ALL, Slots, stretches
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.tasks import map_eagerly
+from hedgerow.util.tasks import map_until_failure
 
 _FETCHES_AT_ONCE = 256
 
@@ -60,16 +59,8 @@ class Feed:
                     raise
                 return None
 
-        async def keep(number: int) -> None:
-            fetched[number] = await fetch(number)
-
-        fetched: dict[int, Bytes | None] = {}
-        try:
-            await map_eagerly(keep, list(segments), _FETCHES_AT_ONCE)
-        except Unavailable:
-            if next(iter(segments)) not in fetched:
-                raise
-        return {number: fetched[number] for number in takewhile(fetched.__contains__, segments)}
+        fetched = await map_until_failure(fetch, list(segments), _FETCHES_AT_ONCE, Unavailable)
+        return dict(zip(segments, fetched, strict=False))
 
     async def erased(self, numbers: Iterable[int]) -> set[int]:
         return {number for number in numbers if not (await self.log.read(number, 1))[0]}

@@ -113,6 +113,26 @@ async def map_eagerly(work: Callable[[T], Awaitable[U]], items: Sequence[T], at_
     return results
 
 
+async def map_until_failure(
+    work: Callable[[T], Awaitable[U]], items: Sequence[T], at_once: int, on: type[Exception]
+) -> list[U]:
+    """`map_eagerly`, as far as an item that fails with `on`, so that retries get further. Only the first one raises."""
+    results: dict[int, U] = {}
+    stop = len(items)
+
+    async def keep(position: int) -> None:
+        nonlocal stop
+        try:
+            if position < stop:
+                results[position] = await work(items[position])
+        except on:
+            if not (stop := min(stop, position)):
+                raise
+
+    await map_eagerly(keep, range(stop), at_once)
+    return [results[position] for position in range(stop)]
+
+
 @dataclass(frozen=True)
 class Waiting(Generic[T, U]):
     item: T

@@ -1,11 +1,14 @@
 """Deleting many merged branches in few requests."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+from msgspec import structs
 
 from hedgerow.api.outcomes import Failure, Outcome, RefInfo
 from hedgerow.client.op_ids import signed
 from hedgerow.client.session import Session
-from hedgerow.errors import NotFound, NotMerged
+from hedgerow.errors import HedgerowError, NotFound, NotMerged, Unavailable
 from hedgerow.service.messages import MAX_DELETES, DeleteBranch, DeleteBranches
 from hedgerow.util.threads import Pool
 
@@ -20,9 +23,21 @@ def delete_merged(session: Session, refs: Sequence[RefInfo]) -> Iterator[str]:
 
     def send(start: int) -> list[Outcome]:
         batch = refs[start : start + MAX_DELETES]
-        return session.call(
-            DeleteBranches([DeleteBranch(it.name, False, it.head, **signed(None)) for it in batch])
-        )
+        deletes = [DeleteBranch(it.name, False, it.head, it.updated, **signed(None)) for it in batch]
+        doubted: set[str] = set()
+        outcomes = replace(session, token=None, doubted=doubted).call(DeleteBranches(deletes))
+        return list(map(settle, deletes, outcomes)) if doubted else outcomes
+
+    def settle(delete: DeleteBranch, outcome: Outcome) -> Outcome:
+        """A refusal under an op id that the caller gives is final, since that bars the unanswered try."""
+        if isinstance(outcome, Failure):
+            try:
+                outcome = session.operate(structs.replace(delete, op_id=str(delete.op_id)))
+            except Unavailable:
+                raise
+            except HedgerowError as error:
+                return Failure.of(error)
+        return outcome
 
     refusal = None
     with Pool(_REQUESTS_AT_ONCE, "hedgerow-prune") as pool:

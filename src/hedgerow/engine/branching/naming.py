@@ -1,6 +1,7 @@
 """Making, protecting, listing and deleting branches and pins."""
 
 import os
+from datetime import datetime
 
 from msgspec.structs import replace
 
@@ -70,10 +71,14 @@ async def create(
     return await attempt.settle(RefOutcome(kind, name, head), {key: revision}, {key: encode(ref)})
 
 
-async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> Outcome:
+async def delete(
+    attempt: Attempt, name: str, force: bool, head: str | None, updated: datetime | None = None
+) -> Outcome:
     ref, revision = attempt.branch(name)
     if head is not None and not await is_id_of(attempt.engine, head, ref.head):
         raise NotFound(f"there is no branch {name!r} at {head!r:.80}: it is at {ref.head}")
+    if updated not in (None, ref.updated):
+        raise NotFound(f"the branch {name!r} has been changed or made again since it was listed")
     is_merged, guards, changes = await merged.ending(attempt, ref, force)
     if not (is_merged or force):
         if (await directory.read(attempt.engine, [name])).entries[name] != attempt.entries[name]:

@@ -18,7 +18,7 @@ from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.gathering import Get, gathered
 from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.storage.refs import REIGN, Refs
-from hedgerow.util.tasks import Cache, map_limited
+from hedgerow.util.tasks import Cache, map_limited, map_until_failure
 
 BLOCK = 512
 """Entries are read and cached in aligned blocks of this many."""
@@ -26,6 +26,7 @@ PART_BYTES = 512 << 10
 """A part of the log has about this much at most, and no more than a block."""
 _LEAST_CACHE_BYTES = 64 * BLOCK * ENTRY_BYTES
 _OWN_ENTRIES = 256
+_PARTS_AT_ONCE = 32
 _RECENT_ENTRIES = 4096
 
 
@@ -55,25 +56,31 @@ class Log:
         self._extensions: Cache[bool] = Cache(0)
         """It keeps nothing, and only makes one read serve all who wait for a block."""
         self._own: Cache[Segment] = Cache(_OWN_ENTRIES)
-        self._store: Store | None = None
+        self._store: Cache[Store] = Cache(1)
 
     def remember(self, number: int, segment: Segment) -> None:
         """Keep an entry that this process has appended, since the merge that follows will ask for it."""
         self._own.put(number, segment, 1)
 
     async def read(self, first: int, count: int = BLOCK) -> list[Segment | None]:
-        """The current entries from number `first`: about `count`, and at least one unless the log ends before it."""
-        entries: list[Segment | None] = []
+        """The current entries from number `first`: about `count`, or those before an object that cannot be read.
+
+        There is at least one, unless the log ends before it.
+        """
         # No part is longer than a block.
-        for _, stored in await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count):
-            part = decode(stored.value, type=LogPart)
+        scanned = await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count)
+        parts = [decode(stored.value, type=LogPart) for _, stored in scanned]
+        names = [it.entries for it in parts if isinstance(it.entries, str) and it.first < first + count]
+        moved = iter(await map_until_failure(self._objects.get, names, _PARTS_AT_ONCE, Unavailable))
+        entries: list[Segment | None] = []
+        for part in parts:
             skip = first + len(entries) - part.first
             if skip < 0:
                 raise Unavailable(f"the log has a gap before segment {part.first}")
             if not isinstance(part.entries, str):
                 entries += part.entries[skip:]
-            elif len(entries) < count:
-                entries += decode(await self._objects.get(part.entries), type=list[Segment | None])[skip:]
+            elif data := next(moved, None):
+                entries += decode(data, type=list[Segment | None])[skip:]
             else:
                 break
         return entries
@@ -149,11 +156,12 @@ class Log:
         return (await verify_copies(self._objects, [segment.object]))[segment.object].is_gone
 
     async def _secrets(self) -> Store:
-        if self._store is None:
+        async def read() -> tuple[Store, int]:
             (entry,) = await self._refs.get(records.STORE)
             assert entry
-            self._store = decode(entry.value, type=Store)
-        return self._store
+            return decode(entry.value, type=Store), 1
+
+        return await self._store.load(None, read)
 
     async def collected(self, first: int, last: int) -> bytes:
         """A byte for each of the first of these segments, which is set if it has been collected.

@@ -40,8 +40,11 @@ async def if_kept(engine: Engine, commit_id: Pointer) -> StoredCommit | None:
 
 async def commit_of(attempt: Attempt, op_id: str) -> Pointer:
     """For a revert that is listed by one of the attempt's refs."""
+    if known := attempt.engine.revert_ids.get(op_id):
+        return known
     commits, (revert,) = attempt.engine.commits, await outcomes(attempt.engine, [op_id])
     if isinstance(revert, Commit):
+        attempt.engine.revert_ids.put(op_id, revert.id, 1)
         return revert.id
 
     async def lists_it(commit_id: Pointer) -> bool:

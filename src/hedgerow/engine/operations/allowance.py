@@ -11,7 +11,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from hedgerow.engine.landing.notices import LONGEST_SECONDS
-from hedgerow.errors import HedgerowError, Unavailable
+from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
 
 T = TypeVar("T")
 
@@ -59,7 +59,12 @@ async def here_or_by_deputy(
         return await _bounded_if(has_deputy, here)
     with suppress(HedgerowError):
         return await by_deputy()
-    return await here()
+    try:
+        return await here()
+    except (Unavailable, Barred, OpIdReused):
+        raise
+    except HedgerowError as refusal:
+        raise Unavailable(f"another node may yet land it, though here: {refusal}") from None
 
 
 async def briefly(here: Callable[[], Awaitable[T]]) -> T:

@@ -160,13 +160,17 @@ async def perform(
     for name in () if intent.permit.target == limits.ABSORBED else names:
         limits.check_ref_name(name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
-        raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
+        work = _refuse_message  # A replay may have a longer author.
     op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover, bool(engine.errands.mandate))
     attempts = partial(_attempts, engine, intent, names, work, op_lease)
     outcome = await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
     if not (engine.role or isinstance(outcome, Failure)) and any(map(_may_be_commit_id, names)):
         await identity.stamp_if_any_unheld(engine.refs, engine.objects, engine.store)
     return outcome
+
+
+async def _refuse_message(_: Attempt) -> Outcome:
+    raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
 
 
 def _may_be_commit_id(name: str) -> bool:

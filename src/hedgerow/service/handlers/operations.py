@@ -18,7 +18,7 @@ from hedgerow.engine.writing import writes
 from hedgerow.errors import InvalidInput, NotFound, OpIdReused, Unauthorized, Unavailable
 from hedgerow.filters import steps
 from hedgerow.service import messages
-from hedgerow.service.fingerprints import EXACT, fingerprint
+from hedgerow.service.fingerprints import EXACT, call_of, fingerprint
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
 from hedgerow.util.tasks import map_limited, offload
@@ -38,7 +38,7 @@ def intent_of(
         former,
         request.is_failover,
         request.ticket,
-        call=fingerprint(request, "") if data_digest else exact,
+        call=call_of(request) if data_digest or getattr(request, "where", None) else exact,
     )
 
 
@@ -80,7 +80,7 @@ async def delete_branch(engine: Engine, permit: Permit, request: messages.Delete
         engine,
         intent_of(permit, request),
         [request.name],
-        lambda attempt: naming.delete(attempt, request.name, request.force, request.head),
+        lambda attempt: naming.delete(attempt, request.name, request.force, request.head, request.updated),
     )
 
 
