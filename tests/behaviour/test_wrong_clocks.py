@@ -174,3 +174,19 @@ def test_a_writer_with_a_slow_clock_changes_no_answer(store, clock):
         write(store, clock, START + MINUTE, name)
     clock.time = asked + MINUTE
     assert [store.snapshot("main", at=at).id for at in (asked, START + 1.5 * MINUTE)] == [answer, earlier]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the reader seals the branch up to its own time"
+)
+def test_a_snapshot_by_a_fast_clock_dates_no_later_commit(store, clock):
+    clock.time = START + YEAR
+    store.snapshot("main", at=clock.time)
+    assert write(store, clock, START + MINUTE, "after").time < START + YEAR
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no writer follows a poll that is far ahead")
+def test_nothing_lands_in_a_span_that_a_fast_clock_has_polled(store, clock):
+    clock.time = START + YEAR
+    list(store.log("main", since=START))
+    assert write(store, clock, START + MINUTE, "after").time > START + YEAR

@@ -16,7 +16,7 @@ from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
 from hedgerow.format.published import Ledger, commit_in, ledger_key, read_op
 from hedgerow.format.records import decode
-from hedgerow.storage.objects import Absent, epoch_of
+from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import prefix_end
 
 _MOST_PACKS_READ = 16
@@ -33,7 +33,7 @@ async def resolve_commit(engine: Engine, text: str) -> Pointer:
         raise collected(commit_id)
     if condemned:
         raise Unavailable(f"the collector is checking whether any branch or pin holds the commit {commit_id}")
-    with suppress(Absent):
+    with suppress(Unavailable):
         (record,) = await engine.read_settled([records.OP + (await engine.commits.get(commit_id)).op_id])
         if commit_in(record) == commit_id:
             return commit_id
