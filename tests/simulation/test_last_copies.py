@@ -11,6 +11,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.replicas.repair.mover import Mover
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Partial, object_name
+from hedgerow.storage.silence import probe
 
 FIVE = "a b c d e"
 NEVER_PUT = object_name(1, b"never put")
@@ -122,6 +123,19 @@ def test_a_move_ends_without_an_excused_minority_whose_last_copies_count_when_it
         assert await objects.get(name) == data
 
     simulate(0, layout, story, SMALL_PIECES, is_coded=True)
+
+
+def test_but_what_was_deleted_is_absent_and_a_probe_gets_its_answer():
+    async def story(world):
+        *_, others = await strand(world, 40)
+        await end_move(world)
+        await (objects := others[-1].objects).put(name := object_name(1, b"garbage"), b"garbage")
+        await objects.delete([name])
+        with pytest.raises(Absent):
+            await objects.get(name)
+        await probe(objects)
+
+    simulate(0, FIVE, story, SMALL_PIECES, is_coded=True)
 
 
 def test_an_operator_can_give_it_up():

@@ -133,7 +133,7 @@ class Reports(msgspec.Struct):
 
     def report(self, position: int) -> Report:
         found = self.found[position]
-        return Report(found.sound, self.whole_at, found.is_missed or bool(found.damaged))
+        return Report(found.sound, self.whole_at, found.is_missed or bool(found.damaged), found.is_deleted)
 
 
 class Listed(msgspec.Struct, Generic[N]):
