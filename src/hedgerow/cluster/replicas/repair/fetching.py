@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.names import Entries, batches, unpack
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import unheard
@@ -45,6 +46,7 @@ class Fetcher:
 
         async def fetch_batch(batch: Entries) -> None:
             async with self._turns:
+                await give_way(self._peers.live.me)
                 ours, ended = (
                     [key for key in unpack(batch) if key in lacking and key not in self._taken],
                     asyncio.Event(),

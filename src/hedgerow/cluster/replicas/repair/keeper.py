@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import Cursor, Progress
 from hedgerow.cluster.replicas.names import unpack
 from hedgerow.cluster.replicas.repair.catalog import EMPTIED, NO_EPOCH, Catalog, CatalogThread
@@ -266,6 +267,7 @@ class Keeper:
                     await self._disk.verify(key)
             if (owed_bytes := owed_bytes + max(size_bytes or 0, SCRUB_LEAST_COST_BYTES)) >= SCRUB_STEP_BYTES:
                 await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+                await give_way(self._live.me)
                 owed_bytes = 0
         await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
 

@@ -20,6 +20,7 @@ import numpy as np
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
+from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, Effect, NodeStatus, Walked
 from hedgerow.cluster.replicas.names import (
     END,
@@ -116,6 +117,7 @@ class Mover:
 
     async def _work_forever(self) -> NoReturn:
         while True:
+            await give_way(self._live.me)
             map, began, rest_seconds = self._live.map, time.monotonic(), REST_SECONDS
             self._failed, self._has_placed = set(), False
             try:
@@ -270,6 +272,7 @@ class Mover:
             await map_limited(lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE)
 
     async def _place(self, map: Map, team: Collection[str], entries: Entries) -> Left:
+        await give_way(self._live.me)
         async with self._busy_turn if self._placer.are_users_busy else nullcontext():
             self._require_current(map)
             began, keys, crowded = time.monotonic(), unpack(entries), dict[str, list[str]]()
