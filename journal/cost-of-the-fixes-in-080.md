@@ -1,0 +1,46 @@
+# What the fixes of 0.8.0 cost
+
+0.7.0 (`90759417`) and `5cee2871` ran in turn, three times each, on an otherwise idle virtual machine with 32 EPYC cores. Later fixes were not timed.
+
+## The main job
+
+`hedgerow bench --nodes 5 --cores 4 --saturate 200 --seconds 8 --rows 1000000 --check-fraction 0.05`. No run had a wrong answer.
+
+| | 0.7.0 | with the fixes |
+| --- | --- | --- |
+| Cycles a second | 340, 400, 293 | 349, 343, 272 |
+| Merge p99, ms | 133, 142, 86 | 118, 167, 80 |
+| Servers' CPU, ms a cycle | 37.5, 30.9, 31.7 | 31.3, 32.9, 35.3 |
+
+The medians are level. The runs vary by more than a tenth, so a smaller cost would not show.
+
+## Everyday calls on a folder
+
+`python benchmarks/everyday.py`. Medians in ms, 0.7.0 first. Small is 100 rows or 10 clips. Large is 200,000 rows, of which a tenth are replaced or removed, or 2,000 clips of 2 s.
+
+| Python | small | large |
+| --- | --- | --- |
+| Write | 11, 10 | 93, 85 |
+| Attach | 10, 9 | 54, 68 |
+| Merge | 7, 8 | 6, 7 |
+| Scan | 5, 6 | 9, 10 |
+| 100 gets | 156, 153 | 109, 139 |
+| Replace | 39, 28 | 297, 462 |
+| Remove | 23, 17 | 259, 434 |
+| Its revert | 29, 25 | 297, 805 |
+| `enrich`, a free `fn` | 57, 51 | 3,237, 3,266 |
+| `enrich`, 5 ms a batch | 52, 47 | 4,105, 3,614 |
+
+| command | small | large |
+| --- | --- | --- |
+| `import` of WAV | 1,239, 1,250 | 2,274, 2,491 |
+| of FLAC | 1,195, 1,264 | 2,227, 2,385 |
+| of MP3 | 1,201, 1,318 | 1,617, 1,536 |
+| `import --link` | 1,210, 1,259 | 1,770, 2,014 |
+| `link absorb` | 1,032, 1,065 | 2,384, 2,334 |
+| again | 1,038, 1,141 | 1,131, 1,294 |
+| `export` | 1,194, 1,463 | 1,697, 1,804 |
+
+A large removal takes 1.7 times as long and its revert 2.7 times, since they now [ask each cell's revisions](undoing-asks-revisions.md). A read asks whether its commit was collected, about 0.3 ms.
+The large attach was slower in all three runs, for no known reason. The large replace was in two.
+We expected [committing each batch first](no-deposits.md) to slow `enrich`. On a folder it did not. It was not timed on a cluster, nor were reads, moves or `check`.
