@@ -11,4 +11,6 @@ In the same state, `snapshot` or `pin` of a whole commit id that never existed t
 
 [The script](scripts/gc_fails_after_a_restart_beside_a_dead_machine.py).
 
-**Open.** `gc` and `check` now try again whatever the probe says, but the script has not been run since. The probe and the unknown commit remain.
+**Fix.** `gc` and `check` try again whatever the probe says. The probe's object, and any that the collector deleted, are absent without the dead machine's word. The refs alone say that a commit never existed.
+
+**Test.** `tests/simulation/test_last_copies.py` and `tests/collect/test_unproved_absence.py`.

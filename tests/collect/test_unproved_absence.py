@@ -50,3 +50,9 @@ def test_a_collected_commit_is_known_for_one_and_no_other_is(doubting, tmp_path)
                 await read(engine, kept)
 
     asyncio.run(ask())
+
+
+def test_the_refs_say_that_a_commit_never_existed(doubting):
+    never = doubting.snapshot("main").id[:8].ljust(50, "0")
+    with pytest.raises(hedgerow.NotFound):
+        doubting.pin(never, "of-nothing")
