@@ -194,7 +194,7 @@ class Checker:
             while chain[-1][0] in after:
                 chain.append(((step := after[chain[-1][0]])["answer"]["id"], step))
             if op["request"]["source"] is None:
-                self.model(family_of(ref)).add_root(base)
+                self.model(family_of(ref)).add_root(base, ref)
             elif "version" not in op["request"]:
                 self.sight(op["request"]["source"], base, op)
 

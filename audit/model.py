@@ -263,8 +263,8 @@ class Model:
         self._size = size
         self.commits = History({NOTHING: Commit(State())})
 
-    def add_root(self, commit: str) -> None:
-        self.commits[commit] = Commit(State())
+    def add_root(self, commit: str, branch: str | None = None) -> None:
+        self.commits[commit] = Commit(State(), branch=branch)
 
     def add_subset(self, commit: str, source: str, passes: Callable[[dict[str, Content]], bool]) -> None:
         whole = self.commits[source].state

@@ -22,9 +22,11 @@ class Routes:
         history, found = self._history, set[Cut]()
         if not (brought := self._brought(merge)):
             return found
-        target, source = history[merge].parents
+        _, source = history[merge].parents
         merged = history[source].branch
-        is_down = any(history[each].branch == merged for each in history.first_parents(target))
+        is_down = any(
+            history[history[each].parents[0]].branch == merged for each in history.first_parents(merge)
+        )
         met, todo = history.line(merge) | history.line(searched) | (set() if is_down else {source}), [head]
         while todo:
             if (commit := todo.pop()) not in met and (cuts := brought & self._cell(commit).cuts):

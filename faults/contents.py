@@ -106,7 +106,7 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
     model, blames, doubts, races = replay = _Replay(Model(lambda block: block.size), [], [], Races())
     for line in history.lines.values():
         if line.heads and not line.created.request.source:
-            model.add_root(line.heads[0])
+            model.add_root(line.heads[0], line.created.request.ref.partition("#")[0])
     for commit in TopologicalSorter({id: _rests_on(op) for id, op in history.commits.items()}).static_order():
         op = history.commits.get(commit)
         if op is None:

@@ -204,7 +204,7 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
     trunks = [n[f"trunk{i}"] for i in range(2 + number % 2)]
     for trunk in trunks:
         store.create_branch(trunk)
-    contents = {store.snapshot(trunk).id: Content() for trunk in trunks}
+    contents = {store.snapshot(trunk).id: Content(line=trunk) for trunk in trunks}
     workers = [
         Worker(store, trunks, n[f"w{i}"], random.Random(number * THREADS + i), spread, undoes, contents)
         for i in range(THREADS)
@@ -224,7 +224,7 @@ def test_an_overtaken_plan_is_right_where_it_lands(tmp_path, n, monkeypatch, num
     monkeypatch.setattr(Queues, "land", land_late)
     monkeypatch.setattr(Reservations, "request", lambda *_: None)  # It would hold back the second overtaking.
     store, trunks = hedgerow.connect(tmp_path), [n["left"], n["right"]]
-    contents = {store.snapshot(store.create_branch(trunk).name).id: Content() for trunk in trunks}
+    contents = {store.snapshot(store.create_branch(trunk).name).id: Content(line=trunk) for trunk in trunks}
     worker = Overtaker(store, trunks, n["team"], random.Random(number), 1, undoes, contents)
     verify(store, n, worker.run(), contents)
 

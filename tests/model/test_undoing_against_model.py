@@ -82,7 +82,7 @@ class History:
         self.heads, self.points, self.writes, self.answers, self.told = {}, [], [], [], []
         self.forks = 0
         store.create_branch("main")
-        self.heads["main"] = Point(store.snapshot("main").id)
+        self.heads["main"] = Point(store.snapshot("main").id, Content(line="main"))
         for name in BRANCHES[1:]:
             self.fork(name, self.heads["main"])
 
