@@ -139,3 +139,11 @@ def test_a_cut_is_reported_if_its_supervisions_were_not_stored(lab):
     before = correct(lab, cut(ONE, TWO), types={"supervisions": "skip"})
     assert correct(lab, cut({"text": "1"}, {}), types={"supervisions": "skip"}) == before
     assert lab.report.left_out == 1
+
+
+def test_a_cut_takes_nothing_from_a_row_that_was_reverted(lab):
+    correct(lab, cut(ONE, id="other"))
+    correct(lab, cut(ONE, TWO))
+    lab.store.revert(lab.report.commit, "main")
+    fix = cut({"text": "1"}, {})
+    assert correct(lab, fix)["a"] == correct(lab, fix, into="fresh")["a"]

@@ -121,7 +121,8 @@ def test_nor_does_a_row_move_as_it_comes_back(lab, whole, how):
         lab.store.branch("main").remove(["a"])
     else:
         lab.store.revert([each for each in lab.store.log("main") if each.added][-1].id, "main")
-    assert correct(lab, "end", "3", restore=True) == {}
+    # A reverted row does not come back: its line makes a new one, with no audio to be misplaced in.
+    assert correct(lab, "end", "3", restore=True) == ({} if how == "remove" else {"a": {"end": 3}})
     (lab.folder / "s.wav").write_bytes(wav())
     row = correct(lab, "path", "s.wav", restore=True)["a"]
     assert (row["payload"], row.get("payload_start"), row[KEY]) == (wav(), None, 0.1)

@@ -134,6 +134,7 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
     corpus.known.match(corpus.repeats.ids, corpus)
     if replace:
         corpus.require_no_dump(held)
+        held = held.without_reverted()
         require_same_spelling(corpus, report.columns, held)
     branch = store.create_branch(into, exist_ok=True)
     tally.advance(0)
