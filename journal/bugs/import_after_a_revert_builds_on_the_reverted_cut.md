@@ -8,4 +8,4 @@
 
 **Cause.** The engine no longer starts from a reverted row, but `as_given` and `with_whole_supervisions` expect it to. Nothing calls `Held.without_reverted`.
 
-**Open.**
+**Fix.** Corrections see the branch without the rows that only a revert took.

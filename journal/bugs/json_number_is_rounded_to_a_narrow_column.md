@@ -8,4 +8,4 @@
 
 **Cause.** `_narrowed` gives JSON's floats the branch's width, and only an overflow is refused.
 
-**Open.**
+**Fix.** A float takes the narrow type only if it keeps its value or prints as it was written. Otherwise the import stops, as in 0.7.0.

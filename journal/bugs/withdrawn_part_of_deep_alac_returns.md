@@ -8,4 +8,4 @@
 
 **Cause.** 0.7.0 stored 16 bits. The cut `by_seek`, which is meant to recognise its bytes, now reads all 32.
 
-**Open.**
+**Fix.** The cut that recognises earlier releases' rows keeps 16 bits of these codecs, as they did.

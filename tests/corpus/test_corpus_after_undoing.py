@@ -19,7 +19,6 @@ def load_cut(lab, *said, **options):
     return lab.load({"c.jsonl": jsonl(cut)}, "c.jsonl", audio=False, **options)["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="the importer builds on a reverted row")
 @pytest.mark.parametrize("column", ["start", "supervisions"])
 def test_a_cut_is_imported_after_a_revert_as_into_a_new_branch(lab, column):
     load_cut(lab, {"text": "junk", "speaker": "wrong"})
@@ -37,7 +36,6 @@ def test_a_restored_cut_keeps_its_redaction(lab):
     assert load_cut(lab, {}, {"text": "2"}, restore=True)["text"] == "redacted 2"
 
 
-@pytest.mark.xfail(strict=True, reason="only an overflow is refused")
 @pytest.mark.parametrize("number", [1700000061.5, 1e-60])
 def test_a_json_number_keeps_its_digits_or_is_refused(lab, number):
     lab.store.create_branch("main").import_rows({"id": ["a"], "x": pa.array([1], pa.float32())})
@@ -45,7 +43,6 @@ def test_a_json_number_keeps_its_digits_or_is_refused(lab, number):
         assert lab.load({"t.jsonl": jsonl({"id": "b", "x": number})})["b"] == {"x": number}
 
 
-@pytest.mark.xfail(strict=True, reason="nothing gives the 16 bits that 0.7.0 stored")
 def test_a_withdrawn_part_of_deep_alac_that_070_cut_stays_out(lab, monkeypatch):
     soundfile.write(data := io.BytesIO(), np.sin(np.arange(32000) / 9) / 1000, 8000, "ALAC_32", format="CAF")
     with monkeypatch.context() as earlier:

@@ -55,6 +55,8 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
                 samples = _decoded(source, file, shape, bool(known), first, frames)
         except RuntimeError as error:
             raise BadRow(f"its recording is damaged ({error})") from None
+        if segment.by_seek and file is not None and file.subtype.startswith(("ALAC", "DWVW")):
+            samples = (samples >> 8 * samples.itemsize - 16).astype("<i2")  # They kept only 16 bits of these.
         if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
             raise BadRow("its recording holds no audio at that time")
         return _wav(samples[:, channels], shape.rate)

@@ -137,7 +137,7 @@ class _Seen:
     place: str = ""  # of a value that gave it its `kind`
     filled: str = ""  # the place of its first value
     nested: set[pa.DataType] = field(default_factory=set)  # the lists, objects and times widened to `kind`
-    is_stated: bool = False  # by a file, or by the user
+    is_stated: bool = False  # by a file, by the user, or by digits that need its width
 
 
 class Types:
@@ -154,6 +154,7 @@ class Types:
         for name, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
             seen = self._seen.setdefault(name, _Seen(pa.null(), {}))
             seen.is_stated |= not chunk.inferred or name in self._forced
+            seen.is_stated = seen.is_stated or _loses_digits(column, self._existing.get(name, pa.null()))
             if name in chunk.partitions and name not in self._forced:
                 column = self._as_on_branch(chunk, name)
             if (
@@ -332,6 +333,19 @@ def _narrowed(ours: pa.DataType, theirs: pa.DataType) -> pa.DataType:
             [each.with_type(_narrowed(each.type, kinds.get(each.name, each.type))) for each in ours]
         )
     return ours
+
+
+def _loses_digits(column: pa.ChunkedArray, theirs: pa.DataType) -> bool:
+    """Whether a float that was `_narrowed` would neither be, nor print as, the number that was written."""
+    if (kind := _narrowed(column.type, theirs)) == column.type or pa.types.is_integer(kind):
+        return False
+    if kind.num_fields:
+        inner = column.flatten() if pa.types.is_struct(kind) else [pc.list_flatten(column)]
+        return any(_loses_digits(each, kind.field(at).type) for at, each in enumerate(inner))
+    narrow = column.cast(kind)
+    held, printed = narrow.cast(column.type), narrow.cast(pa.string()).cast(column.type)
+    differs = pc.and_(pc.not_equal(held, column), pc.not_equal(printed, column))
+    return bool(pc.any(pc.and_(differs, pc.is_finite(held))).as_py())  # An overflow has its own refusal.
 
 
 def _fits(ours: pa.DataType, theirs: pa.DataType) -> bool:
