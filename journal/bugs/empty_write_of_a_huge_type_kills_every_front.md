@@ -8,4 +8,4 @@
 
 **Fix.** A type is refused if one value would be larger than a write may be. If a store has one already, so is a read of it. Wide nulls wait for room like values.
 
-**Test.** `tests/client/test_large_values.py`.
+**Test.** `tests/client/test_huge_types.py`.

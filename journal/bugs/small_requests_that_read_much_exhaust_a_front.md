@@ -8,4 +8,4 @@
 
 **Fix.** They [wait for the room of what they read](../room-for-reads.md), and now take 570 and 930 MB. A dry run of a merge stops when its client goes.
 
-**Test.** `tests/cluster/front/test_neighbours.py` and `tests/client/test_large_values.py`.
+**Test.** `tests/cluster/front/test_neighbours.py` and `tests/client/test_huge_types.py`.

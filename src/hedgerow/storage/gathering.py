@@ -36,7 +36,9 @@ async def get_many(objects: Objects, wanted: Sequence[Wanted]) -> list[Bytes]:
 
 def gathered(objects: Objects) -> Get:
     """A `get` for many tasks at once. The reads that begin in one turn of the loop are made together."""
-    return _Gatherer(objects).get if isinstance(objects, Gathering) else objects.get
+    if isinstance(objects, Gathering):
+        return _Gatherer(objects).get
+    return lambda name, span=None: objects.get(name, span)
 
 
 class _Gatherer:
