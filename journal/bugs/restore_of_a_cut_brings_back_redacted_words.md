@@ -8,4 +8,6 @@
 
 **Cause.** `Held.last_seen` reads the parent of the fork's removal, while the engine starts from the row that the trunk lost.
 
-**Open.**
+**Fix.** Where a merge brought the removal, the row before that merge counts, if there was one.
+
+**Test.** `test_a_restored_cut_keeps_its_redaction`, in `tests/corpus/test_corpus_after_undoing.py`.

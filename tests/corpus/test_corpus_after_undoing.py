@@ -27,8 +27,9 @@ def test_a_cut_is_imported_after_a_revert_as_into_a_new_branch(lab, column):
     assert ours.get(column) == new[column]
 
 
-@pytest.mark.xfail(strict=True, reason="the importer starts from the row that the fork removed")
-def test_a_restored_cut_keeps_its_redaction(lab):
+@pytest.mark.parametrize("few", [0, 16])
+def test_a_restored_cut_keeps_its_redaction(lab, monkeypatch, few):
+    monkeypatch.setattr("hedgerow.corpus.held._FEW", few)
     load_cut(lab, {"text": "secret"}, {"text": "two"})
     lab.store.create_branch("consent", "main").remove(["a"])
     load_cut(lab, {"text": "redacted"}, {"text": "two"}, replace=True)

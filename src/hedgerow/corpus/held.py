@@ -27,6 +27,7 @@ class Held:
         self.types: dict[str, pa.DataType] = {}
         self.rows = self._asked = 0
         self._lost: dict[str, Commit] = {}
+        self._merged_by: dict[str, Commit | None] = {}
         self._merged: dict[str, Held] = {}
         self._forgets_reverted = False
         self._store, self._prefix, self.exists = store, prefix, False
@@ -134,9 +135,18 @@ class Held:
     def last_seen(self, ids: Collection[str], columns: Sequence[str]) -> dict[str, Cells]:
         """The rows that are there, and as they were those that were removed, each with the columns that place it."""
         rows = self.look_up(ids, [*columns, *may_place(self.types)])
-        for before, samples in self.before(self.removals(set(ids) - rows.keys())):
-            rows |= before.look_up(samples, [*columns, *may_place(before.types)])
+        removals = self.removals(set(ids) - rows.keys())
+        # Where a merge brought the removal, the row that the branch itself lost counts, and not the fork's.
+        for commits in removals, {sample: self._merge_that_took(sample) for sample in removals}:
+            for before, samples in self.before(commits):
+                rows |= before.look_up(samples, [*columns, *may_place(before.types)])
         return rows
+
+    def _merge_that_took(self, sample: str) -> Commit | None:
+        """As far as `removals` has found."""
+        if commit := self._lost.get(sample) or self._merged_by.get(sample):
+            return commit if len(commit.parents) > 1 else None
+        return self._whole._merge_that_took(sample) if self._whole else None
 
     def before(self, removals: Mapping[str, Commit | None]) -> Iterator[tuple[Held, list[str]]]:
         """These rows, with what the branch held before each removal."""
@@ -182,12 +192,14 @@ class Held:
 
     def _last_removal(self, sample: str) -> Commit | None:
         """One that took its row. A `remove` may also name a row that is gone already."""
-        origins = self._store.history(self._snapshot.id, sample)
+        origins = list(self._store.history(self._snapshot.id, sample))
         commits = [each.commit for each in origins if each.is_removal and not each.producer]
         real = (
             each for each in commits if not commits[1:] or Held(self._store, each.parents[0]).among([sample])
         )
-        return next(real, None)
+        found = next(real, None)
+        self._merged_by[sample] = next((each.merged_by for each in origins if each.commit == found), None)
+        return found
 
     def removed_payloads(self, ids: Iterable[str]) -> dict[str, bytes]:
         """The digests of the rows that are `withdrawn`. One is empty where history does not say."""
