@@ -40,3 +40,8 @@ A merge that is planned again also keeps its claims, and which of its rows were 
 
 **Found on the way.** A removal spoils every reservation, and was held back for as long as any was granted. On a bad day that could be for ever.
 Now only the reservations that were granted before it came hold a proposal back.
+
+## The test was right by luck
+
+`test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns` demanded that nobody waits, on seed 0. It failed when two reads of a merge changed places for 0.8.0.
+On 0.7.0 it fails for 6 of 40 seeds, and then for 10, since a rerun that still adds rows after its try at once must wait. It now runs 20 seeds, allows only such waits, and fewer than one in 50 turns.

@@ -61,6 +61,8 @@ def test_it_would_be_without_a_reservation(monkeypatch):
 
 
 def test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns():
+    """In some orders a rerun still adds rows after its try at once, and it rightly waits."""
+
     async def story(world):
         history, names = History(world, [await world.start(is_home=True)]), []
         await history.branch("main")
@@ -75,10 +77,17 @@ def test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns():
         began = time.monotonic()
         await turn(self, stale)
         waits.append(time.monotonic() - began)
+        if waits[-1] and not (stale.op_id in asked and stale.plan.counts.added):
+            needless.append(stale.op_id)
+        if stale.reserve_seconds:
+            asked.add(stale.op_id)
 
-    waits = []
-    simulate(0, story, [(Reservations, "turn", noting)])
-    assert len(waits) > 8 and not any(waits)
+    waits, needless = [], []
+    for seed in range(20):
+        asked = set()
+        simulate(seed, story, [(Reservations, "turn", noting)])
+    assert len(waits) > 20 * 8 and not needless
+    assert sum(map(bool, waits)) < len(waits) / 50
 
 
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
