@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 from journal_world import EMPTY, FOREIGN, FOUNDED, SEED, Disk, seed_rows
 from parting_world import AnyDisks, Parting, PastVoters, machine
@@ -228,3 +229,16 @@ def test_a_journal_knows_its_ancestors_after_it_has_dropped_their_batches(monkey
         assert ours.descends_from(*grown(*other)[1][-1]) is False
     monkeypatch.setattr(chain, "KEPT_TERMS", 2)
     assert grown((1, 11, 3), (3, 13, 2), (4, 14, 2))[0].descends_from(*ends[0]) is None
+
+
+def test_a_zones_vote_passes_over_a_dead_machine_to_a_living_one(monkeypatch):
+    def zoned(name, state="active"):
+        return msgspec.structs.replace(machine(name, state), zone="A" if name in "DE" else name)
+
+    monkeypatch.setattr("parting_world.machine", zoned)
+    world = Parting(0, 3, is_calm=True)
+    world.run(1000)
+    world.want("BCDE")
+    world.crash(world.nodes["D"])
+    world.run(15_000)
+    assert world.voters() == "BCE"

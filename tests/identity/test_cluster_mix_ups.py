@@ -331,3 +331,17 @@ def test_a_salvage_needs_no_other_step(lab, tmp_path):
     subprocess.run([sys.executable, "-m", "hedgerow", *recover], check=True)
     three.up()
     assert_goes_on_and_keeps(three, newer)
+
+
+def test_a_pin_leaves_a_mark_before_it_is_confirmed(lab):
+    (one := lab()).write("a")
+    children = psutil.Process(local.Local(one.folder).pids()["node1"]).children()
+    [keeper] = [child for child in children if child.cmdline()[-1] == "keeper"]
+    keeper.suspend()  # It would stamp within a second.
+    try:
+        for name in "bc":
+            before = one.marks()
+            one.connect().pin("main", name)
+            assert one.marks() - before
+    finally:
+        keeper.resume()

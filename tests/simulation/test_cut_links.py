@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from history import History
-from msgspec import msgpack
+from msgspec import msgpack, structs
 from test_cold_starts import Replacing
 from test_cut_from_the_bucket import Link
 from world import SimulatedLoop, simulate
@@ -18,6 +18,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.journal import JournalRefs, client, homes
 from hedgerow.cluster.journal.consensus.chain import BLANK
 from hedgerow.cluster.journal.protocol import HOLD_SECONDS, LEADER, LEADS, NOT_LEADING, Lead
+from hedgerow.cluster.node.map_copies import MapCopies
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -42,9 +43,17 @@ class Network(peers_module.Peers):
         self.cluster = Cluster(nodes, str(folder / "secrets"), False)
         super().__init__(self.cluster, nodes[0])
         self.leader, self.silent, self.answers, self.asked = "c", set(), {}, ""
+        self.lead, self.followers = Lead("", 0, BLANK, 0, False), "abcde"
 
     def is_suspect(self, node, role):
         return node.name in self.silent
+
+    def is_behind(self, node, role):
+        return role == "home" and asyncio.isfuture(self.answers.get(node.name))
+
+    def give_up(self, node, role, reason):
+        if self.is_behind(node, role):
+            self.answers.pop(node.name).set_exception(Unavailable(reason))
 
     async def call(self, node, role, method, body):
         if node.name in self.silent:
@@ -54,11 +63,13 @@ class Network(peers_module.Peers):
             self.asked += node.name
             if isinstance(answer := self.answers.get(node.name, node.name), Exception):
                 raise answer
-            return msgpack.encode(answer)
+            return msgpack.encode(await answer if asyncio.isfuture(answer) else answer)
+        if method == LEADER.name and node.name not in self.followers:
+            return msgpack.encode(None)
         if method == LEADER.name:
             return msgpack.encode(self.leader and self.cluster.node(self.leader))
         if node.name == self.leader:
-            return msgpack.encode(Lead("", 0, BLANK, 0, False) if method == LEADS.name else [None])
+            return msgpack.encode(self.lead if method == LEADS.name else [None])
         await asyncio.sleep(HOLD_SECONDS)
         return NOT_LEADING
 
@@ -240,3 +251,57 @@ def test_polls_of_a_check_are_refused_by_a_process_that_cannot_reach_the_index()
         assert isinstance(answer, Checked) and not answer.findings
 
     simulate(0, story)
+
+
+@pytest.mark.parametrize("answer", ["landed", None])
+def test_merges_that_wait_beside_a_leader_follow_its_successor(run, answer):
+    """The old home would lose every swap to the new one. It may still win one, so "stale" is not final."""
+
+    async def story(network, refs):
+        network.answers = {"c": asyncio.Future(), "e": answer}
+        landing = asyncio.create_task(refs.call_beside_leader(LAND, None))
+        await asyncio.sleep(0.01)
+        network.leader = "e"
+        await refs.get("key")
+        await asyncio.wait([landing], timeout=0.01)
+        assert network.asked == "ce"
+        assert landing.result() == answer if answer else isinstance(landing.exception(), Unavailable)
+
+    run(story)
+
+
+@pytest.mark.parametrize("lead", [Lead("ours", 0, BLANK, 0, False), Lead("theirs", 9, BLANK, 0, False)])
+def test_no_answer_is_taken_from_a_stale_store_or_another(run, lead):
+    async def story(network, refs):
+        assert await refs.get("key") == [None]
+        network.lead, network.followers = lead, "c"
+        network.live.offer(structs.replace(network.live.map, origin="ours", voters_term=4))
+        assert await seconds_to_fail(refs)
+        network.lead = Lead("ours", 4, BLANK, 0, has_parted=True)
+        refs.on_parting = (parted := asyncio.Event()).set
+        assert await refs.get("key") == [None] and parted.is_set()
+
+    run(story)
+
+
+def test_each_node_tells_the_others_of_later_voters(run):
+    async def story(network, _):
+        told, terms = [], dict.fromkeys("bcde", 4)
+
+        async def status(node):
+            return SimpleNamespace(voters_term=terms[node.name], map_origin="ours")
+
+        async def tell(node, map):
+            told.append(node.name)
+            terms[node.name] = map.voters_term
+
+        network.live.offer(structs.replace(network.live.map, origin="ours", voters_term=4))
+        copies = MapCopies(network.cluster, network.live, SimpleNamespace(status=status, tell=tell))
+        telling = asyncio.create_task(copies.tell_of_voters())
+        await asyncio.sleep(10)
+        terms["d"] = 0
+        await asyncio.sleep(3)
+        telling.cancel()
+        assert told == ["d"]
+
+    run(story)

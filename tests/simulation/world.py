@@ -12,7 +12,6 @@ from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
@@ -23,7 +22,6 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data import log_pages
 from hedgerow.engine.data import segment_log as log
 from hedgerow.engine.graph import packs
-from hedgerow.engine.history import merged
 from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
 from hedgerow.errors import Unavailable
@@ -295,7 +293,6 @@ def simulate(seed, story, settings=()):
     with ExitStack() as stack:
         world = World(seed, Path(stack.enter_context(tempfile.TemporaryDirectory())))
         loop = world.loop
-        clock = SimpleNamespace(now=lambda zone: datetime.fromtimestamp(START + loop.now, zone))
         for target, name, value in [
             *SMALL_SIZES,
             *settings,
@@ -304,7 +301,6 @@ def simulate(seed, story, settings=()):
             (time, "monotonic", loop.time),
             (workshop, "monotonic", loop.time),
             (time, "time", lambda: START + loop.now),
-            (merged, "datetime", clock),
         ]:
             stack.enter_context(patch.object(target, name, value))
         with asyncio.Runner(loop_factory=lambda: loop) as runner:

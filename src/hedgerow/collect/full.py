@@ -8,7 +8,6 @@ still be named. Any part can be named by the hash of a payload, so parts go the 
 import asyncio
 import logging
 import math
-import time
 from contextlib import suppress
 from datetime import datetime
 
@@ -59,8 +58,9 @@ async def collect_if_due(engine: Engine) -> None:
     wanted = keys.FULL, keys.UNFREED, keys.WITHHELD, sparing.SPARED
     unfinished, unfreed, withheld, spared = await engine.refs.get(*wanted)
     unheld = await engine.refs.scan(records.UNHELD, prefix_end(records.UNHELD), DUE_BRANCHES)
-    old = any(time.time() - decode(e.value, type=datetime).timestamp() > DUE_SECONDS for _, e in unheld)
-    rested = abs(time.time() - last.finished) >= _rest_seconds(last)
+    now = (await engine.now()).timestamp()
+    old = any(now - decode(e.value, type=datetime).timestamp() > DUE_SECONDS for _, e in unheld)
+    rested = abs(now - last.finished) >= _rest_seconds(last)
     is_released = withheld and not await keys.suffixes(engine.refs, keys.HOLD)
     is_released = is_released or (spared and await sparing.has_ended(engine, spared, last.finished))
     is_due = old or is_released or len(unheld) == DUE_BRANCHES or (unfreed and await _all_answer(engine))
@@ -165,7 +165,9 @@ class _Collection:
         (withheld,) = await self._refs.get(keys.WITHHELD)
         freed = self._freed + tidier.freed, self._packs, self._segments
         spared = await sparing.count_garbage(self._engine)
-        report = Collected(*freed, seconds, time.time(), start.epoch, bool(withheld), spared)
+        report = Collected(
+            *freed, seconds, (await self._engine.now()).timestamp(), start.epoch, bool(withheld), spared
+        )
         ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
         await keys.swap(self._refs, self._guard, ending | {keys.UNFREED: unfreed})
         return report

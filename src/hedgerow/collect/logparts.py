@@ -97,7 +97,7 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                     await sparing.spare_replaced(engine, [part.entries])
                     changes |= {
                         records.RETIRED + part.entries: b"",
-                        **replaced.keeping(engine, [part.entries]),
+                        **await replaced.keeping(engine, [part.entries]),
                     }
                     may_return = len(inline) <= _RETURNED_BYTES - returned_bytes
                     if not (may_return and returned_bytes):
@@ -191,7 +191,7 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
             erased = await _erased_in_small_parts(engine, first, log_key(last))
             if listed := await _without(engine, block, erased):
                 await sparing.spare_replaced(engine, [held])
-                changes.update({records.RETIRED + held: b"", **replaced.keeping(engine, [held])})
+                changes.update({records.RETIRED + held: b"", **await replaced.keeping(engine, [held])})
         if listed:
             fence, published = await _store_block(engine, first, listed[: last + 1 - first])
             guards.update(fence)

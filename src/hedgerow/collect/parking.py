@@ -73,9 +73,8 @@ class Parker:
         if len(staying) < MAX_RESIDENT / 2 and not (waiting or tabled):
             self._quiet_until = time.monotonic() + QUIET_SECONDS
             return
-        idle = sorted(
-            each for each in staying if abs(time.time() - each[2].updated.timestamp()) >= IDLE_SECONDS
-        )
+        now = (await self._engine.now()).timestamp()
+        idle = sorted(each for each in staying if abs(now - each[2].updated.timestamp()) >= IDLE_SECONDS)
         await _in_batches(self._flag, idle[: max(0, len(staying) - MAX_RESIDENT)])
         if (waiting or tabled) and (await epochs.oldest_open(self._refs)).epoch >= parked.epoch:
             await self._delete_tables(parked.replaced)
@@ -127,7 +126,7 @@ class Parker:
                 old = [name async for names in self._tables.objects(root) for name in names]
                 await sparing.spare_replaced(self._engine, old)
                 if len(old) <= replaced.MOST_KEPT:
-                    await keys.write_paced(self._refs, replaced.keeping(self._engine, old).items())
+                    await keys.write_paced(self._refs, (await replaced.keeping(self._engine, old)).items())
             await epochs.open_next(
                 self._refs,
                 beside=lambda epoch: {keys.PARKED: encode(Parked(revision, epoch, roots))},

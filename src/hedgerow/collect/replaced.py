@@ -4,7 +4,6 @@ Older refs may be put back. They name those, and without one no parked ref, or n
 It is done as far as there is room. Refs that are too old even so are not accepted.
 """
 
-import time
 from collections.abc import Iterable
 
 from hedgerow.collect import keys
@@ -20,11 +19,12 @@ KEPT_SECONDS = 7 * 86400
 MOST_KEPT = 4096
 
 
-def keeping(engine: Engine, names: Iterable[str]) -> dict[str, bytes | None]:
+async def keeping(engine: Engine, names: Iterable[str]) -> dict[str, bytes | None]:
     """The changes that keep these. A table's may come before it is dropped, and all others' with that."""
     if engine.lives is None:  # The refs are on no disk, so nobody has a copy.
         return {}
-    return {keys.REPLACED + name: encode(time.time()) for name in names}
+    now = (await engine.now()).timestamp()
+    return {keys.REPLACED + name: encode(now) for name in names}
 
 
 async def kept(engine: Engine, start: str = "") -> set[str]:
@@ -43,7 +43,8 @@ async def release(engine: Engine, most: int | None = None) -> None:
     """Retire those whose time is up, and all but the latest."""
     found = await keys.suffixes(engine.refs, keys.REPLACED) if engine.lives else {}
     latest = sorted(found, key=lambda name: -found[name].revision)[: MOST_KEPT if most is None else most]
-    staying = (n for n in latest if abs(time.time() - decode(found[n].value, type=float)) < KEPT_SECONDS)
+    now = (await engine.now()).timestamp() if latest else 0
+    staying = (n for n in latest if abs(now - decode(found[n].value, type=float)) < KEPT_SECONDS)
     if not (ended := sorted(found.keys() - set(staying))):
         return
     in_use = set(await directory.objects(engine, set(map(epoch_of, ended)).__contains__))

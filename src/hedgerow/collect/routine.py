@@ -73,7 +73,7 @@ class Collector:
                 turn, revision = await keys.load(self._engine.refs, keys.TURN, Turn())
                 if revision != seen:
                     seen, seen_at = revision, clock()
-                waited = max(clock() - seen_at, time.time() - turn.time if revision else 0)
+                waited = max(clock() - seen_at, await self._now() - turn.time if revision else 0)
                 leading = turn.collector == self._name if revision else rank == 0
                 if not revision and leading:
                     await self._take_turn(revision)
@@ -146,9 +146,16 @@ class Collector:
         with _logging_failure():
             await self._parker.round()
 
+    async def _now(self) -> float:
+        """The store's time. While its clocks disagree, turns age only by how long each collector has seen them."""
+        try:
+            return (await self._engine.now()).timestamp()
+        except Unavailable:
+            return 0
+
     async def _take_turn(self, revision: int | None, since: float | None = None) -> int:
         guards = {} if revision is None else {keys.TURN: revision}
-        turn = Turn(self._name, time.time() if since is None else since)
+        turn = Turn(self._name, await self._now() if since is None else since)
         if not (taken := await self._engine.refs.commit(guards, {keys.TURN: encode(turn)})):
             raise Unavailable("it is another collector's turn")
         return taken

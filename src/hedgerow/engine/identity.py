@@ -124,6 +124,8 @@ async def survey(refs: Refs, objects: Objects, store: Store) -> Survey:
     if identity.revision and not (is_marked or is_behind):
         complete(listing)
     strangers = [mark for mark in made if not (is_marked and history.includes(mark))]
+    if is_marked and identity.role == records.BACKUP:  # A run that was stopped leaves the mark of its refs.
+        strangers = [mark for mark in strangers if mark.store != store.id]
     has_stamp = any(mark.stamps and mark.store == store.id for mark in made)
     if not has_stamp and (strangers or not is_marked):
         await _require_witness(refs, objects, identity, strangers)

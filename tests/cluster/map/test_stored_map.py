@@ -8,6 +8,7 @@ import pytest
 from map_rig import cluster_file, machine, map_of, settled
 from msgspec.structs import replace
 
+from hedgerow.api.hosts import MapNews
 from hedgerow.backup.cut import read_all
 from hedgerow.cluster.front.map_news import Herald
 from hedgerow.cluster.map import changes
@@ -115,3 +116,17 @@ async def test_a_job_starts_again_only_when_its_part_changes(refs):
     assert [await events.get(), await events.get()] == ["ended", "elsewhere"]
     await live.change(lambda map: changes.reshaped(map, retire=["m3"]))
     assert await events.get() == "ended" and events.empty() and not running.done()
+
+
+@run
+async def test_a_stale_store_answers_nobody_who_has_seen_later_voters_whatever_its_version(refs):
+    stale = await process(refs)
+    for _ in range(5):
+        await stale.change(changes.renewed)
+    later = replace(stale.map, version=3, voters_term=4)
+    with pytest.raises(Unavailable):
+        await Herald(stale).answer(MapNews(later.origin, 3, (), 4).text())
+    with pytest.raises(Unavailable):
+        await stale.confirm(4)
+    assert later.follows(stale.map) and not stale.map.follows(later)
+    assert not replace(later, voters_term=9, machines=later.machines[:1]).follows(later)

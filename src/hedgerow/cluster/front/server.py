@@ -39,6 +39,7 @@ from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.collect.lost_parts import Past
+from hedgerow.engine import identity
 from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
@@ -114,6 +115,10 @@ class Front:
         self._gathering = Gathering(Loads())
         self._clock = Clock.of(peers)
         self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
+        self._tokens_awake = Tokens(
+            self._secrets.admin_token, partial(JournalRefs, cluster, peers), Clock.of(peers).now_against
+        )
+        """It is unused, and so remembers nothing, until this machine has slept."""
 
     async def listen(self) -> None:
         tls = self._secrets.server_context() if self._cluster.tls else None
@@ -199,6 +204,9 @@ class Front:
                 spawn(self._show_life())
             try:
                 parts = await self._serve(http, visit)
+            except Unavailable:
+                await self._refuse_if_admitted_asleep(http, visit)
+                raise
             finally:
                 http.stops_if_lost = False
                 del self._working[http]
@@ -223,6 +231,16 @@ class Front:
         self._metrics.count(name, refusal.error, monotonic() - began, http.received_bytes, 0)
         await self._send(http, visit, _status(failure), [wire.encode(refusal, None)])
         return refusal.error
+
+    async def _refuse_if_admitted_asleep(self, http: Exchange, visit: Visit) -> None:
+        """If the token ended while this machine was suspended, its client need not doubt that nothing was written."""
+        if not (self._refs and (vigil := self._refs.vigil) and vigil.has_slept):
+            return
+        try:
+            await self._tokens_awake.caller(http.head.authorization.removeprefix("Bearer "))
+        except Unauthorized:
+            if vigil.has_run_none_since(visit.began):
+                raise
 
     async def _send(self, http: Exchange, visit: Visit, status: HTTPStatus, parts: list[Bytes]) -> None:
         if place := visit.place:
@@ -288,6 +306,8 @@ class Front:
                     lambda: http.head.query != HANDED_OVER and self._deputy.exists(),
                     partial(self._deputy.serve, secret, request, data),
                 )
+        if _must_leave_a_mark(request) and not (engine := self._ready()).role:
+            await identity.stamp(engine.refs, engine.objects, engine.store)
         if table is None:
             return [wire.encode(answer, None)]
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
@@ -341,6 +361,13 @@ class Front:
 def _gates() -> dict[str, Gate]:
     first: dict[str, Gate] = {name: Gate(*size, GUEST_BYTES.get(name, 0)) for name, size in SIZES.items()}
     return first | {name: Gate(*appetite.SIZE) for name in _SECOND_GATES.values()}
+
+
+def _must_leave_a_mark(request: Request[Any]) -> bool:
+    """These leave no object, so refs that lacked them would look right. Branches come and go too often for that."""
+    return isinstance(request, messages.Protect) or (
+        isinstance(request, messages.CreateRef) and request.kind == "pin"
+    )
 
 
 def _status(error: HedgerowError) -> HTTPStatus:

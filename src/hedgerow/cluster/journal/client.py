@@ -1,7 +1,7 @@
 """Calls to the journal's leader, whoever that is now."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -12,6 +12,7 @@ from time import monotonic
 from msgspec import msgpack
 
 from hedgerow.cluster.calls.connectivity import Reach
+from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
@@ -32,6 +33,7 @@ from hedgerow.cluster.journal.protocol import (
     Status,
     Voting,
 )
+from hedgerow.cluster.journal.vigil import Vigil
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import InvalidInput, Unavailable
@@ -66,6 +68,8 @@ class JournalRefs:
         self.reach = Reach(peers, peers.live.voters)
         self.on_parting: Callable[[], None] = lambda: None
         """Called before any answer is taken from a journal that lacks what an earlier answer showed."""
+        self.vigil: Vigil | None = None
+        self._last_leader: Node | None = None
         self._lead: Lead | None = None
         peers.on_suspicion.append(self._suspect)
         peers.live.on_change.append(self._doubt_if_outdated)
@@ -118,9 +122,8 @@ class JournalRefs:
             while True:
                 leader = self._leader or await self._find()
                 try:
-                    if (
-                        answer := await self._peers.call(leader, "journal", method.name, body)
-                    ) != NOT_LEADING:
+                    call = partial(self._peers.call, leader, "journal", method.name)
+                    if (answer := await self._send(leader, body, call)) != NOT_LEADING:
                         self.reach.prove()
                         return method.answer_in(answer)
                 except Unavailable:
@@ -162,7 +165,9 @@ class JournalRefs:
             while True:
                 tried.append(home := await self._home(tried))
                 try:
-                    answer = method.answer_in(await failover.call(home, method.name, body))
+                    answer = method.answer_in(
+                        await self._send(home, body, partial(failover.call, home, method.name))
+                    )
                 except Unavailable as error:
                     if not isinstance(error, Declined):
                         doubt = doubt or error
@@ -174,6 +179,9 @@ class JournalRefs:
                     return answer
         finally:
             self._calls -= 1
+
+    def _send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> Awaitable[bytes]:
+        return self.vigil.send(node, body, call) if self.vigil else call(body)
 
     async def _home(self, tried: list[Node]) -> Node:
         leader, peers = self._leader or await self._find(), self._peers
@@ -267,7 +275,9 @@ class JournalRefs:
             self._leader, self._lead, self._missed_at = leader, lead, -inf
             if known:
                 self._peers.give_up(known, "journal", "no longer leads")
-                self._peers.give_up(known, "home", "is no longer beside the leader")
+            former, self._last_leader = self._last_leader, leader
+            if former and former != leader and (known or self._peers.is_behind(former, "home")):
+                self._peers.give_up(former, "home", "is no longer beside the leader")
 
     async def _await_lead(self, node: Node) -> tuple[Node, Lead]:
         while True:

@@ -60,7 +60,8 @@ class Disk:
         if self._needs_repair:
             self._needs_repair = False
             standing, position, batches = self._state()
-            rows = self._member.table.rows()
+            snapshot = write.snapshot
+            rows = snapshot.state if snapshot and snapshot.position == position else self._member.table.rows()
             self._jobs.put(
                 partial(self._files.replace_all, standing, position, rows, batches, *self._descent())
             )

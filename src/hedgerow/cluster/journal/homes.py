@@ -17,6 +17,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
+from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.commits import Commits
@@ -88,7 +89,7 @@ class QueueHome:
         return QUEUES.served_by(self._lengths)
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {_LAND.name: self._land}
+        return punctual({_LAND.name: self._land})
 
     def dismiss_if_cut_off(self) -> None:
         """Callers need not wait while the queues try every way to an object. Their proposals may yet land."""

@@ -10,6 +10,7 @@ from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import answer
+from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence
 from hedgerow.engine.incarnation import Incarnation, Replaced
 from hedgerow.format import records
@@ -39,7 +40,7 @@ class SegmentService:
         """By the store's record and the fence that guard them."""
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {APPEND.name: self._append, ENTRIES.name: self._entries}
+        return punctual({APPEND.name: self._append, ENTRIES.name: self._entries})
 
     def _append(self, body: bytes, reply: Reply) -> None:
         if not self._member.is_serving:

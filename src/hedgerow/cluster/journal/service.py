@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
-from hedgerow.cluster.journal import protocol
+from hedgerow.cluster.journal import protocol, vigil
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.key_map import PAGE_ROWS, KeyMap, View
 from hedgerow.cluster.journal.consensus.member import FAILED
@@ -46,18 +46,21 @@ class Service:
             **protocol.STATUS.served_by(self._status),
             **protocol.ALLOW.served_by(self._allow),
             **self._runner.transfers.handlers(),
+            **vigil.clock_handlers(),
         }
 
     def hints(self) -> Mapping[str, Hint]:
         return {protocol.LETTER: self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {
-            GET.name: self._get,
-            SCAN.name: self._scan,
-            COMMIT.name: self._commit,
-            protocol.VOTING.name: self._voting,
-        }
+        return vigil.punctual(
+            {
+                GET.name: self._get,
+                SCAN.name: self._scan,
+                COMMIT.name: self._commit,
+                protocol.VOTING.name: self._voting,
+            }
+        )
 
     async def _leader(self, _: None) -> Node | None:
         return self._runner.leader()

@@ -38,6 +38,7 @@ class Transfers:
         self._arrived = arrived
         self._name = b""
         self._rows: Rows = {}
+        self._table = KeyMap({})
 
     def handlers(self) -> Mapping[str, Handler]:
         return {**_PAGE.served_by(self._on_page), **_SNAPSHOT.served_by(self._on_snapshot)}
@@ -66,13 +67,14 @@ class Transfers:
     async def _on_page(self, request: tuple[bytes, Rows]) -> None:
         name, page = request
         if name != self._name:
-            self._name, self._rows = name, {}
+            self._name, self._rows, self._table = name, {}, KeyMap({})
         self._rows.update(page)
+        self._table.add(page)
 
     async def _on_snapshot(self, request: tuple[bytes, int, str, Snapshot]) -> None:
         name, count, sender, snapshot = request
-        rows = self._rows if name == self._name else {}
-        self._name, self._rows = b"", {}
+        rows, table = (self._rows, self._table) if name == self._name else ({}, None)
+        self._name, self._rows, self._table = b"", {}, KeyMap({})
         if len(rows) != count:
             raise Unavailable("pages are missing")
-        self._arrived(sender, replace(snapshot, state=rows))
+        self._arrived(sender, replace(snapshot, state=rows, table=table))

@@ -5,6 +5,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn, Protocol, TypeVar
 
+from hedgerow.cluster.map.entries import by_id
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
@@ -45,8 +46,9 @@ class LiveMap:
         self.source = source
         self.on_change: list[Callable[[Map], None]] = []
         self._me = me
-        self._seeds = {node.id: node for node in (*cluster.nodes, me)}
+        self._entries = cluster.nodes
         self._changed = asyncio.Event()
+        self._confirmed_term = 0
         self._adopt(map)
 
     @property
@@ -105,6 +107,13 @@ class LiveMap:
             raise Unavailable(f"the journal does not have version {version} of the cluster's map")
         return self.map
 
+    async def confirm(self, voters_term: int) -> None:
+        """Before answering from memory, for a caller that has seen these voters. This process may run a stale store."""
+        if voters_term > self._confirmed_term:
+            await self.at_least(0, voters_term)
+            await self.fresh()  # Only a journal that has them answers now.
+            self._confirmed_term = max(self._confirmed_term, voters_term)
+
     async def commit(self, new: Map) -> bool:
         """False if another change came first. After `Unavailable`, it may have been stored."""
         if is_stored := await self.source.swap(new):
@@ -146,6 +155,7 @@ class LiveMap:
 
     def _adopt(self, map: Map) -> None:
         """The map is set last, so that a thread finds a node for each id in the one that it has read."""
+        self._seeds = by_id(self._entries, map) | {self._me.id: self._me}
         self._all = {it.id: self._node(map, it) for it in map.machines}
         self.nodes = {it.id: self._all[it.id] for it in map.machines if it.state != "retired"}
         """By id, all but the retired."""

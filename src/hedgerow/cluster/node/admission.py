@@ -6,7 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.map.entries import by_id
+from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.node.folder import marked_id
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.protocol import Supervisors
@@ -23,6 +24,12 @@ def own_entry(cluster: Cluster, name: str) -> Node:
     marked, saved = marked_id(me), saved_map(me)
     if marked and marked.startswith(f"{name}+") and (not me.serial or (saved and saved.machine(me.id))):
         return replace(me, id=marked)
+    if (
+        saved
+        and (machine := saved.machine(marked or ""))
+        and by_id(cluster.nodes, saved).get(machine.id) is me
+    ):
+        return replace(me, id=machine.id, name=machine.name) if machine.id != me.id else me
     return me
 
 
@@ -36,19 +43,35 @@ def _unlisted(cluster: Cluster, name: str) -> Node | None:
 
 def identify(me: Node, map: Map) -> Node:
     """A node with an empty folder is whichever machine has its name and address. Raises if it must not run."""
-    saved = saved_map(me)
-    named = map.named(me.name)
-    if named and named.id != me.id and not marked_id(me) and (map.machine(me.id) or not me.serial):
+    named = map.named(me.name) or _moved_here(me, map)
+    if (
+        named
+        and named.id != me.id
+        and not marked_id(me)
+        and (map.machine(me.id) or named.id.endswith(me.serial))
+    ):
         if (named.host, named.port) != (me.host, me.ports["front"]):
             raise InvalidInput(f"{me.name} is another machine now, at {named.host}, port {named.port}")
-        me = replace(me, id=named.id)
+        me = replace(me, id=named.id, name=named.name)
     if (machine := map.machine(me.id)) and machine.state == "retired":
         raise InvalidInput(f"{me.name} has been retired. To add it again, empty {me.data} first")
-    if me.serial and not marked_id(me) and not (saved and saved.machine(me.id)) and _has_data(me):
+    if is_unproven(me) and (not machine or machine.state == "joining" or not map.version):
         raise InvalidInput(
             f"{me.name} is a new machine, and joins only with an empty folder, unlike {me.data}"
         )
     return me
+
+
+def is_unproven(me: Node) -> bool:
+    """Whether it is an added machine whose folder has data, and nothing that says whose."""
+    saved = saved_map(me)
+    return bool(me.serial and not marked_id(me) and not (saved and saved.machine(me.id)) and _has_data(me))
+
+
+def _moved_here(me: Node, map: Map) -> Machine | None:
+    """An entry with no name of its own stands for whichever machine has its address."""
+    there = (it for it in map.machines if it.stays and (it.host, it.port) == (me.name, me.ports["front"]))
+    return next(there, None)
 
 
 def _has_data(me: Node) -> bool:

@@ -47,7 +47,7 @@ class Folder:
             ):
                 raise InvalidInput(
                     f"{self.root} is marked {other.name}, but this node is {self._joined.name}: the folder is "
-                    "another cluster's, machine's or release's. Mount the right one, or start with an empty one"
+                    "another cluster's, machine's or release's. Mount the right one, or correct the cluster file"
                 )
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         renamed = {

@@ -25,6 +25,7 @@ from hedgerow.cluster.node import admission, migration
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
 from hedgerow.cluster.node.folder import Folder
+from hedgerow.cluster.node.folder_lock import FolderLock
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.loads import front_environments
@@ -115,9 +116,13 @@ class _Supervisor:
             stack.callback(self._ended.set)
             if not self._live.map.version:
                 await learn_from_others(cluster, self._live, self._supervisors)
+            while not self._live.map.version and admission.is_unproven(me):  # Only the map can vouch for it.
+                await asyncio.sleep(_POLL_S)
+                await learn_from_others(cluster, self._live, self._supervisors)
             if self._folder.predates_maps() and not self._live.map.version:
                 last_file.require_unchanged(cluster, me)
             self._folder.take()
+            lock = stack.enter_context(FolderLock(self._folder.root))
             if (found := admission.identify(me, self._live.map)) != me:
                 return found
             others = [node for node in self._live.nodes.values() if node != me]
@@ -126,7 +131,7 @@ class _Supervisor:
             stack.enter_context(self._disk)
             logger.info("started")
             unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))
-            jobs = self._await_other_identity(), unlisting, *self._jobs()
+            jobs = self._await_other_identity(), unlisting, lock.keep(), *self._jobs()
             tasks = [asyncio.create_task(job) for job in jobs]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

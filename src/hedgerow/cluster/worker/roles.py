@@ -5,6 +5,7 @@ import logging
 import os
 import resource
 from collections.abc import AsyncIterator, Callable
+from dataclasses import replace
 from functools import partial
 from typing import cast
 
@@ -13,7 +14,7 @@ import uvloop
 
 from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.front.clock import clock_handlers
+from hedgerow.cluster.front.clock import Clock, clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
@@ -27,6 +28,7 @@ from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entr
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
+from hedgerow.cluster.journal.vigil import Vigil
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.map.stored import StoredMap
 from hedgerow.cluster.node.folder import Folder
@@ -64,6 +66,8 @@ from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
 
 _BUNDLERS = 8
+_REFUSING_SECONDS = 1.0
+"""A process that has slept gets this long to refuse the requests that it has."""
 _SMALL_CACHE_BYTES = 128 << 20
 _FRONT_CACHE_SHARE = 1 / 3
 """Of a core's memory. The rest is for requests in progress and for the index."""
@@ -165,7 +169,8 @@ async def run_keeper(
 
     async def collect() -> None:
         nonlocal engine
-        opened = engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
+        opened = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
+        opened = engine = replace(opened, now=Clock.of(peers).now)
         if not opened.role:  # The process starts again when the restore ends.
             await asyncio.gather(
                 live.run_with(rank, partial(maintain, opened)),
@@ -256,19 +261,23 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     watcher = IdentityWatch(me, refs, partial(check_bucket, cluster, peers), read_map)
     # The journal's process remembers nothing but the refs themselves.
     watching = [] if role == "journal" else [_end_with_history(watcher, refs)]
+    if role in ("front", "home"):
+        soon = partial(asyncio.get_running_loop().call_later, _REFUSING_SECONDS)
+        refs.vigil = Vigil(peers, partial(soon, _start_again, "this machine's clocks have stood still"))
+        watching.append(refs.vigil.keep_forever())
     running = _ROLES[role](cluster, peers.live.me, peers, refs, watcher)
     await asyncio.gather(running, follow_supervisor(peers.live), *watching)
 
 
 async def _end_with_history(watcher: IdentityWatch, refs: JournalRefs) -> None:
-    refs.on_parting = _start_again
+    refs.on_parting = partial(_start_again, "the refs have gone back in time or been replaced")
     await watcher.watch()
-    _start_again()
+    refs.on_parting()
 
 
-def _start_again() -> None:
+def _start_again(reason: str) -> None:
     """The supervisor starts another process, which remembers nothing."""
-    logger.warning("the refs have gone back in time or been replaced, so this process starts again")
+    logger.warning("%s, so this process starts again", reason)
     os._exit(1)
 
 

@@ -11,7 +11,6 @@ A deleted line may also have left forks, which no record names. So where the pat
 
 from contextlib import aclosing
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
 from typing import NamedTuple
 
 from hedgerow.engine.core import Engine
@@ -87,7 +86,7 @@ async def ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
     holders = merge_records.joined(ref.merged, merge_records.stored(record))
     changes = {
         record_key: None,
-        records.UNHELD + ref.line: encode(datetime.now(UTC)),
+        records.UNHELD + ref.line: encode(await attempt.engine.now()),
         records.DROPPED + ref.line: encode(Ended(_ANY_DEPTH, holders)),
     }
     return Ending(False, {record_key: record.revision if record else 0}, changes)
@@ -107,7 +106,7 @@ async def _ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
     holder = await (search.recorded_holder() if force else search.holder())
     guards = holder.guard() if holder else {}
     if holder is None:
-        changes[records.UNHELD + ref.line] = encode(datetime.now(UTC))
+        changes[records.UNHELD + ref.line] = encode(await engine.now())
     if head.line == ref.line:
         own = search.lines[ref.line]
         guards[record_key] = own.record_revision  # A merge that landed meanwhile would lose its merge record.

@@ -77,6 +77,13 @@ class KeyMap:
                 elif page.pop(key, None) and not page and bounds:
                     del pages[at], bounds[max(at - 1, 0)]
 
+    def add(self, rows: Rows) -> None:
+        """For a map that is still being filled, and has no views."""
+        for key, row in rows.items():
+            (page := self._pages[at := bisect(self._bounds, key)])[key] = row
+            if len(page) > PAGE_ROWS:
+                self._split(at)
+
     def get(self, key: str) -> Row | None:
         return self._pages[bisect(self._bounds, key)].get(key)
 

@@ -119,7 +119,7 @@ class Member:
         self.replica.receive(sender, message)
         if self.replica.chain is not chain:
             assert isinstance(message, Snapshot)
-            self.table, self.applied = KeyMap(message.state), message.position
+            self.table, self.applied = message.table or KeyMap(message.state), message.position
             self._learn_store()
         self._check_reign()
 

@@ -168,6 +168,8 @@ class Snapshot(_Message, frozen=True):
     line: Line = Line()
     base: Position = BLANK
     """The leader has looked for `replaces` among all its batches since this."""
+    table: Any = None
+    """`state` as a `KeyMap`, if its receiver has made one while the pages arrived."""
 
     def chain(self) -> Chain:
         return Chain(self.position, self.voters, self.ancestry)

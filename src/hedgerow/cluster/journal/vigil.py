@@ -1,0 +1,156 @@
+"""Finds out that this machine was suspended with its clocks, as a paused virtual machine is.
+
+All that its processes keep for a time then looks fresh: the list of tokens, and the cluster's time. Nothing on the
+machine can tell. So each call to a member says what that member's clock should read, and is put off if that is far out.
+"""
+
+import asyncio
+import struct
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from math import inf
+from typing import NamedTuple, NoReturn
+
+from hedgerow.cluster.calls.frames import Body
+from hedgerow.cluster.calls.link import Declined
+from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler, Prompt, Reply
+from hedgerow.cluster.settings.config import Node, majority
+from hedgerow.errors import Unavailable
+from hedgerow.util.tasks import spawn
+
+_LEAP_SECONDS = 1.0
+_LATE_SECONDS = 1.5
+_POLL_SECONDS = 10.0
+_MARK = b"\xc1"
+"""No MessagePack starts with it. Alone, it answers a call that was put off."""
+_HEAD = struct.Struct("<cd")
+_CLOCKS = Method[None, tuple[float, float]]("journal", "clocks")
+
+
+class _Leads(NamedTuple):
+    """At most how far a member's two clocks were ahead of this machine's monotonic one."""
+
+    wall: float
+    monotonic: float
+
+
+class _Reading(NamedTuple):
+    id: str
+    leads: _Leads
+    seconds: float
+    """What the call took. The leads may be less by so much."""
+
+
+class Vigil:
+    def __init__(self, peers: Peers, on_waking: Callable[[], object]) -> None:
+        self.has_slept = False
+        """From then on it sends nothing, and the process must start again."""
+        self._peers = peers
+        self._on_waking = on_waking
+        self._leads: dict[str, _Leads] = {}
+        self._polling: asyncio.Task[None] | None = None
+        self._polls = self._pending = 0
+        self._last_run = -inf
+
+    async def send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> bytes:
+        """The call runs only if this machine has not slept. One that was merely slow is sent again."""
+        if not self.has_slept and (leads := self._leads.get(node.id)):
+            answer = await self._run(call, [_HEAD.pack(_MARK, time.monotonic() + leads.monotonic), body])
+            if answer != _MARK:
+                return answer
+        await self._check()
+        return await self._run(call, body)
+
+    def has_run_none_since(self, moment: float) -> bool:
+        """Whether every call since then was put off."""
+        return not self._pending and self._last_run < moment
+
+    async def keep_forever(self) -> NoReturn:
+        while True:
+            with suppress(Unavailable):
+                await self._check()
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _run(self, call: Callable[[Body], Awaitable[bytes]], body: Body) -> bytes:
+        began, answer = time.monotonic(), b""
+        self._pending += 1
+        try:
+            answer = await call(body)
+        finally:
+            self._pending -= 1
+            if answer != _MARK:
+                self._last_run = max(self._last_run, began)
+        return answer
+
+    async def _check(self) -> None:
+        """A poll that is under way may have been answered before the sleep."""
+        earlier = self._polls
+        while self._polls == earlier and not self.has_slept:
+            if self._polling and not self._polling.done():
+                await asyncio.wait([self._polling])
+            else:
+                self._polls, self._polling = earlier + 1, spawn(self._poll())
+        assert self._polling
+        await asyncio.shield(self._polling)
+
+    async def _poll(self) -> None:
+        """A few members may have slept too, or have had their clocks set."""
+        asking = [spawn(self._read(node)) for node in self._peers.live.voters()]
+        leaps: list[bool] = []
+        for answer in asyncio.as_completed(asking):
+            if reading := await answer:
+                leaps.append(self._has_leapt(reading))
+            if leaps.count(False) >= majority(asking):
+                for task in asking:
+                    task.add_done_callback(self._keep)
+                return
+        if any(leaps):
+            self.has_slept = True
+            self._on_waking()
+            raise Declined("this machine's clocks have stood still")
+        if 2 * len(leaps) < len(asking):  # Half can be a quorum.
+            raise Declined("too few members of the refs answer")
+
+    async def _read(self, node: Node) -> _Reading | None:
+        asked = time.monotonic()
+        try:
+            wall, monotonic = await _CLOCKS.call(self._peers, node, None)
+        except Unavailable:
+            return None
+        return _Reading(node.id, _Leads(wall - asked, monotonic - asked), time.monotonic() - asked)
+
+    def _has_leapt(self, reading: _Reading) -> bool:
+        """A wall clock that is set moves alone. So does the monotonic one, when its machine starts again."""
+        before, now = self._leads.get(reading.id), reading.leads
+        if not before or now.wall - reading.seconds < before.wall + _LEAP_SECONDS:
+            return False
+        return abs(now.monotonic - reading.seconds - before.monotonic) > _LEAP_SECONDS
+
+    def _keep(self, task: asyncio.Task[_Reading | None]) -> None:
+        if not task.cancelled() and (it := task.result()) and it.seconds < _LATE_SECONDS - _LEAP_SECONDS:
+            self._leads[it.id] = it.leads
+
+
+def clock_handlers() -> Mapping[str, Handler]:
+    async def tell(_: None) -> tuple[float, float]:
+        return time.time(), time.monotonic()
+
+    return _CLOCKS.served_by(tell)
+
+
+def punctual(prompts: Mapping[str, Prompt]) -> dict[str, Prompt]:
+    """These, for callers with a `Vigil` or without."""
+
+    def prompt(serve: Prompt, body: bytes, reply: Reply) -> None:
+        if not body.startswith(_MARK):
+            serve(body, reply)
+        elif abs(_HEAD.unpack_from(body)[1] - time.monotonic()) < _LATE_SECONDS:
+            serve(body[_HEAD.size :], reply)
+        else:
+            reply(_MARK)
+
+    return {name: partial(prompt, serve) for name, serve in prompts.items()}

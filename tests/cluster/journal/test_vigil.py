@@ -1,0 +1,92 @@
+"""A machine that was suspended with its clocks finds out before any call of its processes runs."""
+
+import asyncio
+from contextvars import ContextVar
+from types import SimpleNamespace
+
+import pytest
+
+from hedgerow.cluster.journal import vigil
+from hedgerow.errors import Unavailable
+
+machine = ContextVar("machine", default="a")
+
+
+class Woken(Exception):
+    pass
+
+
+class Members:
+    """The caller is on the machine `a`."""
+
+    def __init__(self, monkeypatch):
+        self.wall, self.monotonic = dict.fromkeys("abc", 1e9), {"a": 10.0, "b": 500.0, "c": 9000.0}
+        self.down, self.ran, self.polls = "", [], 0
+        self.live = SimpleNamespace(voters=lambda: [SimpleNamespace(id=it) for it in "abc"])
+        clocks = SimpleNamespace(
+            time=lambda: self.wall[machine.get()], monotonic=lambda: self.monotonic[machine.get()]
+        )
+        monkeypatch.setattr(vigil, "time", clocks)
+        self._vigil = vigil.Vigil(self, self._wake)
+        self.send()
+        self.ran, self.polls = [], 0
+
+    def _wake(self):
+        raise Woken
+
+    def advance(self, names, wall, monotonic):
+        for name in names:
+            self.wall[name] += wall
+            self.monotonic[name] += monotonic
+
+    async def call(self, node, _, method, body):
+        self.polls += 1
+        if node.id in self.down:
+            raise Unavailable("it is down")
+        token = machine.set(node.id)
+        answer = await vigil.clock_handlers()[method](body)
+        machine.reset(token)
+        return answer
+
+    def send(self, seconds_on_the_way=0):
+        def serve(body, reply):
+            self.ran.append(body)
+            reply(b"done")
+
+        async def call(body):
+            self.advance("abc", seconds_on_the_way, seconds_on_the_way)
+            answers, token = [], machine.set("b")
+            vigil.punctual({"": serve})[""](
+                b"".join(body) if isinstance(body, list) else body, answers.append
+            )
+            machine.reset(token)
+            return answers[0]
+
+        return asyncio.run(self._vigil.send(SimpleNamespace(id="b"), b"write", call))
+
+
+@pytest.mark.parametrize("down, monotonic", [("", 25), ("c", 25), ("", -400)])
+def test_no_call_runs_after_a_suspension(monkeypatch, down, monotonic):
+    """In the last case the others have been started again meanwhile."""
+    members = Members(monkeypatch)
+    members.down = down
+    members.advance("bc", 25, monotonic)
+    with pytest.raises(Woken):
+        members.send()
+    assert not members.ran
+
+
+@pytest.mark.parametrize(
+    "names, wall, monotonic",
+    [("abc", 25, 25), ("bc", 7200, 0), ("b", 25, 25), ("b", 0, -400), ("ac", 25, 25)],
+)
+def test_a_pause_or_another_machines_clock_is_no_suspension(monkeypatch, names, wall, monotonic):
+    members = Members(monkeypatch)
+    members.advance(names, wall, monotonic)
+    assert (members.send(), members.ran) == (b"done", [b"write"])
+
+
+def test_a_prompt_call_costs_no_other_and_a_slow_one_runs_once(monkeypatch):
+    members = Members(monkeypatch)
+    assert (members.send(), members.polls) == (b"done", 0)
+    assert (members.send(seconds_on_the_way=5), members.ran) == (b"done", [b"write"] * 2)

@@ -1,0 +1,82 @@
+"""The map decides which machine a node is, and where. No two nodes share a folder."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hedgerow import InvalidInput
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.node import admission, map_copies, supervisor
+from hedgerow.cluster.node.folder import Folder
+from hedgerow.cluster.node.folder_lock import FolderLock
+from hedgerow.cluster.settings import config, secrets
+
+
+def parse(folder, hosts, added=""):
+    if not (folder / "secrets").exists():
+        secrets.create(folder / "secrets", [])
+    entries = [f'[[nodes]]\nhost = "{host}"\ndata = "d{at}"\n' for at, host in enumerate(hosts + added)]
+    return config.parse("".join(entries) + 'serial = "0000000a"\n' * bool(added), folder)
+
+
+def grown(folder, state="active"):
+    cluster, first = parse(folder, "abc", "d"), first_map(parse(folder, "abc"))
+    new = replace(machine_of(cluster.node("d")), state=state, zone="zone4")
+    return cluster, replace(first, machines=(*first.machines, new), origin="ours")
+
+
+@pytest.mark.parametrize("hosts", ["abxd", "abcx", "wxyz"])
+def test_a_machine_with_no_name_keeps_its_folder_at_a_new_address(tmp_path, hosts):
+    before, map = grown(tmp_path)
+    for node in before.nodes:
+        Folder(before, node).mark_joined()
+        (tmp_path / node.data / "map").write_bytes(map_copies._sealed(map))
+    after = parse(tmp_path, hosts[:3], hosts[3])
+    for old, host in zip(before.nodes, hosts, strict=True):
+        Folder(after, me := admission.own_entry(after, host)).take()
+        assert (admission.identify(me, map).id, me.host) == (old.id, host)
+        assert [it.host for it in LiveMap(after, me, map, None).nodes.values()] == list(hosts)
+        shutil.rmtree(me.data)
+        moved = changes.moved(map, old.id, host, me.ports["front"])
+        assert admission.identify(admission.own_entry(after, host), moved).id == old.id
+
+
+@pytest.mark.parametrize("state", ["active", "dead", "joining"])
+def test_the_map_vouches_for_an_added_machine_whose_mark_and_map_were_deleted(tmp_path, state):
+    cluster, map = grown(tmp_path, state)
+    (tmp_path / "d3/journal").mkdir(parents=True)
+    (tmp_path / "d3/journal/batches-00000001").touch()
+    if state == "joining":
+        with pytest.raises(InvalidInput, match="joins only with an empty folder"):
+            admission.identify(cluster.node("d"), map)
+    else:
+        assert admission.identify(cluster.node("d"), map) == cluster.node("d")
+
+
+def test_an_empty_folder_is_not_marked_with_the_id_of_a_retired_forerunner(tmp_path):
+    cluster, map = grown(tmp_path, "retired")
+    node = object.__new__(supervisor._Supervisor)
+    node._me, node._live, node._founding = cluster.node("d"), SimpleNamespace(map=map), None
+    node._folder = Folder(cluster, node._me)
+
+    async def main():
+        keeping = asyncio.create_task(node._keep_folder())
+        await asyncio.sleep(0)
+        keeping.cancel()
+
+    asyncio.run(main())
+    assert not node._folder.has_joined()
+
+
+def test_a_second_node_is_refused_the_folder_until_the_first_has_ended(tmp_path):
+    with FolderLock(tmp_path), pytest.raises(InvalidInput, match="another node is running"):
+        FolderLock(tmp_path)
+    with FolderLock(tmp_path) as first:
+        (tmp_path / "lock").unlink()
+        with FolderLock(tmp_path), pytest.raises(InvalidInput, match="another node is running"):
+            asyncio.run(first.keep())
