@@ -10,4 +10,6 @@
 
 **Script.** `scripts/stopped_backup_reports_a_mix_up.py`.
 
-**Open.**
+**Fix.** In a backup that has its own mark, only another store's is a stranger.
+
+**Test.** `tests/identity/test_stopped_backups.py`.

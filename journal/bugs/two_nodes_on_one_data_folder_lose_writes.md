@@ -15,4 +15,6 @@ Two other ways were each seen once:
 
 **Script.** `scripts/two_nodes_on_one_data_folder_lose_writes.py`.
 
-**Open.**
+**Fix.** A node holds a lock on the file `lock` in its folder. If that file is deleted, it locks a new one within 0.5 s, or exits if another node came first.
+
+**Test.** `tests/cluster/node/test_who_a_node_is.py`.

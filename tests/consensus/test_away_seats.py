@@ -244,3 +244,15 @@ def test_a_write_is_lost_only_if_a_cold_start_trusts(trap, is_planted, monkeypat
         assert not story.leaders()
         story.restart(**{name: kept[name] for name, disk in disks.items() if not disk})
         assert story.values() == {b"last"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/two-of-three-must-wait.md")
+@pytest.mark.parametrize("is_away", [False, True])
+def test_two_of_three_serve_if_one_fails_just_as_another_leaves_or_returns(is_away):
+    story = Story()
+    silent, other = followers(story)
+    silent.paused_until = story.now + AWAY_MILLISECONDS + 5000
+    story.run(AWAY_MILLISECONDS + 4900 if is_away else 1000)
+    story.crash(other) if is_away else story._restart(other, 100)
+    story.run(10_000)
+    assert story.leaders() and story.put(b"more") is not FAILED

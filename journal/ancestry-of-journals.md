@@ -1,0 +1,33 @@
+# The ancestry of journals
+
+**Problem.** A founder that came back from an old snapshot [replaced two intact journals](bugs/a_stale_founder_overwrote_the_intact_journals.md). Terms order one history, and it had started a second.
+
+| option | result |
+| --- | --- |
+| Pass on what is known to be committed, as a position | A model that studied the causes tried it. A pin survived 30 of 30 runs, and 0 of 20 once the founders restarted 12 times. |
+| Skip 10,000 terms at each change of voters | Not built. It only raises that number, and does nothing where the voters are the same. |
+| Remember each change of voters | It settles which side is stale. An old majority would still overwrite the one intact journal. |
+| **Also remember who led each term** | Any snapshot can be checked against what its receiver has committed. It costs 40 bytes a term in a checkpoint, for the last 4,096, and about 15 bytes a change in each message. |
+
+Digests could not name a term: two starts from one disk write the same opening batch. So that batch now has its leader's life.
+
+A stale member sets its files aside only when an elected leader's snapshot arrives. Doing so at the first message would let one forgotten disk empty a cluster that was put back on purpose.
+
+Journals of 0.7.0 have no lineage. Theirs begins with the `voters_term` of their own map, so a cluster that grew then is protected from its first start. Beginning at the upgrade would have made each side look like the other's rival.
+
+The map had the same fault, since a stale store counts versions too. Maps are now ordered by `voters_term` first, in nodes and clients, and later nodes send theirs to earlier ones. In a cluster that has changed its voters, that costs each idle node two calls a second.
+
+## What cannot be known
+
+Take two runs. In one, the founders lose power at some instant, and start later. In the other they are copied at that instant, the cluster grows, and the copies are started with no later machine in reach. Their disks, files, secrets and messages are the same in both, and so may their clocks be. They must serve in the first, so they serve in the second.
+Only something outside the machines could tell, and a cluster need have no such thing. What they take meanwhile is set aside.
+
+## Limits
+
+- If most of the *current* voters run on old disks, and then change their voters, the intact minority looks stale. It sets its files aside, and `status` says so. If both sides have changed theirs, neither gives way.
+- A batch is protected once its member knows it to be committed.
+
+## Why the storms missed it
+
+They kept the bad disks a minority of every past set of voters, and had no map. `parting_world.py` has the real `Membership` and `Hindsight`, and puts founders back whole. Every storm now checks each snapshot, also with any number of disks harmed.
+At first only 12 of 30 such storms had a stale start, since late messages warned the founders. A cut now loses those too.

@@ -1,0 +1,11 @@
+# An old disk made a restart wait for the dead
+
+**Found by** a model that tested the journal and the map.
+
+**It showed** as a wait that `status` had ruled out, if one member had an old disk or had been paused.
+
+**Cause.** Any intact journal that lacked an away mark cancelled it. `status` also showed marks before they were committed.
+
+**Fix.** Only a later seat casts doubt on a mark, and `status` shows committed ones.
+
+**Test.** `test_a_disk_from_before_a_death_holds_up_no_restart_without_the_dead`.
