@@ -124,7 +124,9 @@ class Batches:
 
     def _of(self, slots: Slots) -> Questions:
         if (questions := self._batch.questions.get(slots)) is None:
-            questions = self._batch.questions[slots] = Questions(self._incarnation, slots, [], [])
+            questions = self._batch.questions[slots] = Questions(
+                self._incarnation, slots, [], [], self._peers.live.map.voters_term
+            )
         return questions
 
     def _answers(self, claims: int) -> asyncio.Future[Mapping[Slots, Answers]]:

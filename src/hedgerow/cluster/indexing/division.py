@@ -73,7 +73,11 @@ class Division:
         async def ask(share: _Share) -> Matches:
             part, probe, places = share
             request = Crowd(
-                self._incarnation, part.slots, probe, None if left_out is None else left_out.tolist()
+                self._incarnation,
+                part.slots,
+                probe,
+                None if left_out is None else left_out.tolist(),
+                self._peers.live.map.voters_term,
             )
             nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
             attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)

@@ -92,12 +92,15 @@ class Addressed(Struct, array_like=True, gc=False):
 class Questions(Addressed, array_like=True, gc=False):
     rivals: list[Rivals]
     probes: list[Probe]
+    voters_term: int = 0
+    """That of the caller's map. A holder that runs a stale store has the same incarnation, but another log."""
 
 
 class Crowd(Addressed, array_like=True, gc=False):
     probe: Probe
     left_out: list[int] | None
     """As for `Index.crowd`."""
+    voters_term: int = 0
 
 
 class Wanted(Addressed, array_like=True, gc=False):

@@ -5,8 +5,9 @@ only once it has read that far in just those slots.
 """
 
 import asyncio
-from collections.abc import Mapping
-from typing import NoReturn
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
@@ -20,6 +21,9 @@ from hedgerow.index.feed import Log
 from hedgerow.index.slots import Slots
 from hedgerow.util.tasks import spawn
 
+T = TypeVar("T")
+Asked = TypeVar("Asked", protocol.Questions, protocol.Crowd)
+
 
 class ShardServer:
     def __init__(self, peers: Peers, history: str, incarnation: str, log: Log) -> None:
@@ -31,8 +35,8 @@ class ShardServer:
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
-            **protocol.ASK.served_by(lambda asked: self._holding(asked).answer(asked)),
-            **protocol.CROWD.served_by(lambda asked: self._holding(asked).crowd(asked)),
+            **protocol.ASK.served_by(partial(self._answer, Holding.answer)),
+            **protocol.CROWD.served_by(partial(self._answer, Holding.crowd)),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).shard.rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(self._position),
@@ -72,6 +76,10 @@ class ShardServer:
 
     def _open(self, slots: Slots) -> Holding:
         return Holding(self._peers, self._history, slots, self._log, self._helpers)
+
+    async def _answer(self, work: Callable[[Holding, Asked], Awaitable[T]], asked: Asked) -> T:
+        await self._live.confirm(asked.voters_term)
+        return await work(self._holding(asked), asked)
 
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:
