@@ -1,6 +1,6 @@
 # A machine that was started before it was added never joined
 
-**Found by** the unreleased work, and shown here by its test.
+**Found by** the unreleased work.
 
 **It showed** as a `cluster add` that waited for ever.
 

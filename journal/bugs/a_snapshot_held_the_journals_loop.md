@@ -1,6 +1,6 @@
 # A snapshot held the journal's loop
 
-**Found by** the unreleased work, and shown here by its test.
+**Found by** the unreleased work.
 
 **It showed** as holds of up to 1.4 s with 500,000 keys.
 

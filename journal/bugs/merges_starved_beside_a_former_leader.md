@@ -1,6 +1,6 @@
 # Merges starved beside a former leader
 
-**Found by** the unreleased work, and shown here by its test.
+**Found by** the unreleased work.
 
 **It showed** as merges of 3 to 4 s after a leader resigned.
 

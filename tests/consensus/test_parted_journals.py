@@ -14,6 +14,7 @@ from hedgerow.cluster.journal.consensus import chain, kinship
 from hedgerow.cluster.journal.consensus.chain import Batch, Chain, Position
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.messages import Standing
+from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.map.record import Map
 from hedgerow.storage.refs import MAP
 
@@ -178,6 +179,28 @@ def test_a_majority_on_old_disks_does_not_overwrite_the_one_intact_journal(true_
     assert story.values() == {b"true", b"stale"} and story.leaders()
     story.restart(C=EMPTY)
     assert story.values() == {b"stale"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the intact journal then looks like the stale one"
+)
+def test_nor_does_one_that_then_changes_its_voters():
+    story = Story()
+    bury(story, c := story.nodes["C"])
+    old = {name: story.nodes[name].disk for name in "AB"}
+    story.start(c)
+    for _ in range(2):
+        story.put(b"true")
+    intact = c.disk
+    story.restart(**old, C=None)
+    for wanted in "AB", "ABC":
+        for name in "AB":
+            story.nodes[name].member.replica.goal = Goal(set(wanted))
+        story.run(2000)
+    c.disk = intact
+    story.start(c)
+    story.run(5000)
+    assert c.member.table.get("k")[0] == b"true"
 
 
 def test_a_member_that_leads_another_store_holds_up_no_cold_start():

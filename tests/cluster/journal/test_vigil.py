@@ -6,8 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from hedgerow.cluster.front import access
 from hedgerow.cluster.journal import vigil
-from hedgerow.errors import Unavailable
+from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.service.tokens import digest_of
 
 machine = ContextVar("machine", default="a")
 
@@ -90,3 +92,17 @@ def test_a_prompt_call_costs_no_other_and_a_slow_one_runs_once(monkeypatch):
     members = Members(monkeypatch)
     assert (members.send(), members.polls) == (b"done", 0)
     assert (members.send(seconds_on_the_way=5), members.ran) == (b"done", [b"write"] * 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a call to a member shows the sleep"
+)
+def test_a_front_that_has_slept_refuses_a_revoked_token_with_no_call_to_a_member(monkeypatch):
+    valid = [SimpleNamespace(digest=digest_of("token"), caller=lambda: SimpleNamespace(expires=None))]
+    monkeypatch.setattr(access, "unrevoked_tokens", lambda _: asyncio.sleep(0, valid))
+    monkeypatch.setattr(access, "monotonic", lambda: 0)
+    tokens = access.Tokens("admin", lambda: None, None)
+    asyncio.run(tokens.caller("token"))
+    valid.clear()
+    with pytest.raises(Unauthorized):
+        asyncio.run(tokens.caller("token"))
