@@ -8,8 +8,9 @@ import msgspec
 import pytest
 
 from hedgerow.cluster.journal.consensus import files as files_module
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Position
+from hedgerow.cluster.journal.consensus.chain import BLANK, Ancestry, Batch, Position, Term
 from hedgerow.cluster.journal.consensus.files import Files, Image, exists, found
+from hedgerow.cluster.journal.consensus.lineage import Step
 from hedgerow.cluster.journal.consensus.member import Member, store_id
 from hedgerow.cluster.journal.consensus.messages import Snapshot, Standing, Write
 from hedgerow.format import records
@@ -192,3 +193,14 @@ def test_the_voters_outlast_the_batch_that_brought_them(folder, way):
         files.write([Write(Snapshot(3, 1, BLANK, position, {}, rows, voters), STANDING, [], position, [])])
     files.close()
     assert Member("A", "A", 1, load(folder)[1]).replica.voters == voters
+
+
+def test_a_checkpoint_keeps_the_voters_and_the_ancestry(tmp_path):
+    position = Position(5, 9, b"digest")
+    ancestry = Ancestry((Step(0), Step(4, 77, False, ("a", "d"))), (Term(4, 77, BLANK), Term(5, 78, BLANK)))
+    (files := Files(tmp_path)).load()
+    files.replace_all(Standing(5, True), position, {}, [], tuple("abcd"), ancestry)
+    files.close()
+    chain = (files := Files(tmp_path)).load().chain
+    files.close()
+    assert (chain.voters, chain.ancestry_at(position)) == (tuple("abcd"), ancestry)

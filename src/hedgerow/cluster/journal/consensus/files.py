@@ -302,7 +302,7 @@ class Files:
             rows.update(_decode_page(page))
         if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
             raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
-        return Chain(head.position, head.voters), rows
+        return Chain(head.position, head.voters, head.ancestry), rows
 
     def _load_batches(self, generation: int, chain: Chain) -> bytes:
         """Returns its last record. Each earlier one was synced before the next was written."""
