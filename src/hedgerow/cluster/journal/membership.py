@@ -37,7 +37,7 @@ class Membership:
             return
         # After a salvage the journal's map may be old. The nodes put theirs back only while it is the later.
         known = self._live.map
-        is_old = known.origin == self._map.origin and known.follows(self._map)
+        is_old = known.origin == self._map.origin and known.age > self._map.age
         replica.goal = _goal(known if is_old else self._map)
         if member.is_serving and not is_old:
             _, voters, lineage = replica.chain.change_at(member.applied)

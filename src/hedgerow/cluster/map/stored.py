@@ -42,9 +42,7 @@ class StoredMap:
         """
         while True:
             entry, store = await self._refs.get(MAP, STORE)
-            if entry and (
-                (old := Map.decode(entry.value)).origin != known.origin or old.version >= known.version
-            ):
+            if entry and ((old := Map.decode(entry.value)).origin != known.origin or old.age >= known.age):
                 return
             new = known
             if not known.origin:  # No process founds a store before there is a map.
