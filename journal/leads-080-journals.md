@@ -1,0 +1,27 @@
+# What testing the journal showed
+
+A model tested the journal's ancestry, and found `bugs/a_checkpoint_forgets_its_ancestry.md`.
+That stopped the recorded load in its seventh round, before the final reading. The load must be run again.
+
+## What held
+
+Seven clusters that 0.7.0 had begun to grow from one machine to three were upgraded, and kept their rows: after two
+were emptied in turn, with a founder put back that took a stale write, with a dead founder, after a salvage, before a
+salvage, and twice with kills during both the growth and the upgrade. None was restarted once it was whole.
+
+## The tests that changed
+
+- Stricter: `journal_world`, `changing_world` and `test_away_seats`.
+- As strict: `test_journal_simulation` and `test_late_away_marks`, whose planted bugs follow the code.
+- `away_model` and `voter_model` allow more cold starts, as the code does, and keep their invariants.
+- `test_voter_model` now searches past a reused term for its planted losses, which it still requires.
+- `test_changing_voters` is looser in one way: a storm with a planted bug may now fail to recover, or be stale, before
+  a later one shows the loss. Forgotten voters may be caught by a direct check, without a loss. It also has new cases.
+
+## Leads
+
+- Run storms on the real `Files`.
+- A founder's journal from before a growth under 0.7.0 was set aside when it joined the running cluster. See whether
+  `status` then speaks of a stale store.
+- A stale founder that grows or is salvaged, and so has the greater `voters_term`.
+- Upgrades of one machine at a time, of releases before 0.7.0, and while a zone's vote passes.
