@@ -6,7 +6,8 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 **Stands** means that the code still works this way. **In part** and **replaced** say what took its place. A **record** holds measurements and decides nothing.
 
 [`bugs/`](bugs) has an account of each bug that testing found in 0.5.0 or since, fixed or open. The testers were models.
-Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges](leads-merges.md), [leads-copying](leads-copying.md), [leads-imports](leads-imports.md) and [leads-stalls](leads-stalls.md).
+Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges](leads-merges.md), [leads-copying](leads-copying.md), [leads-imports](leads-imports.md) and [leads-stalls](leads-stalls.md). Those of 0.8.0 are in `leads-080-*.md`.
+[`unreleased/`](unreleased) is the journal of [work that was not released](../experiments/README.md#work-that-was-not-released).
 
 ## Commits, merges and undoing
 
@@ -82,6 +83,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [changing-machines](changing-machines.md) | Commands change one map in the journal, and a machine gets its share only once it runs. | Stands |
 | [changing-voters](changing-voters.md) | A term's opening batch adds or removes one voter. | Stands |
 | [batches-in-bulk](batches-in-bulk.md) | Only the quickest majority, and one more, get each batch at once. | Stands |
+| [ancestry-of-journals](ancestry-of-journals.md) | Journals are compared by their ancestry. | Stands |
+| [two-votes-in-a-zone](two-votes-in-a-zone.md) | A zone may fail while its vote passes. | Stands |
+| [two-of-three-must-wait](two-of-three-must-wait.md) | Two waits that no rule can end safely. | Stands |
 
 ## Objects, garbage and backups
 
@@ -114,7 +118,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands. Objects now come in batches. |
 | [backups-of-small-objects](backups-of-small-objects.md) | A backup asks for many objects at once, and syncs once. | In part: it now joins small objects. |
 | [coded-objects](coded-objects.md) | Objects are coded as they are written, and a copy is the case k = 1. | Stands |
-| [one-mover](one-mover.md) | A machine takes what it lacks, and one mover gives what is misplaced. | Stands |
+| [one-mover](one-mover.md) | A machine takes what it lacks, and one mover gives what is misplaced. | In part: it gives nothing up. |
+| [moves-give-nothing-up](moves-give-nothing-up.md) | One guard judges changes, and only an operator accepts a loss. | Stands |
 | [counting-links](counting-links.md) | A full collection counts links. | Stands |
 | [backups-that-build-on-the-last](backups-that-build-on-the-last.md) | A backup joins small objects, and builds on the last run. | Stands |
 | [checking-by-epochs](checking-by-epochs.md) | A check goes back a few epochs at a time. | Stands |
@@ -138,7 +143,11 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
 | [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
-| [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | Stands |
+| [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | In part: deposits are gone. |
+| [no-deposits](no-deposits.md) | A result is committed before the next batch. | Stands |
+| [room-for-reads](room-for-reads.md) | A request waits for the room of what it reads. | Stands |
+| [swamped-holders](swamped-holders.md) | Abandoned questions are dropped, and repair gives way to the index. | Stands |
+| [noticing-a-suspension](noticing-a-suspension.md) | Each call says what the receiver's clock should read. | Stands |
 | [bad-input](bad-input.md) | Bad input is refused before it is expanded. | Stands |
 
 ## Reading, training and importing
@@ -158,7 +167,10 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [corrections-without-guesses](corrections-without-guesses.md) | A line with audio gives the payload and its place, one without writes its cells, and a dump is refused. | Stands |
 | [lengths-with-their-rows](lengths-with-their-rows.md) | A clip's length lands in the commit of its row. | Stands |
 | [cells-read-back](cells-read-back.md) | Inferred cells are read back, Series have one rule, and `enrich` has `types`. | Stands |
-| [lightning](lightning.md) | A callback follows Lightning's trainer. | Stands |
+| [lightning](lightning.md) | A callback follows Lightning's trainer. | In part: a resume now needs proof. |
+| [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | Stands |
+| [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands |
+| [one-clock-for-audio](one-clock-for-audio.md) | Lengths and parts go by decoding from the start. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 | [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
 | [links](links.md) | Clients fetch linked audio, and absorbed bytes are rows of a hidden branch. | Stands |
@@ -191,6 +203,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cost-of-the-corrections](cost-of-the-corrections.md) | The main job on 0.6.0, against 0.5.0. | Record |
 | [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
 | [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
+| [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
+| [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
 
 ## Replaced
 

@@ -1,10 +1,8 @@
 """A restore keeps the correction that came with the withdrawal."""
 
-import pytest
 from test_corpus_after_undoing import load_cut
 
 
-@pytest.mark.xfail(strict=True, reason="the importer always starts from the row that the trunk lost")
 def test_a_restored_cut_keeps_the_redaction_that_came_with_its_removal(lab):
     load_cut(lab, {"text": "secret"}, {"text": "two"})
     fork = lab.store.create_branch("consent", "main")

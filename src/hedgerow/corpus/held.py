@@ -136,11 +136,24 @@ class Held:
         """The rows that are there, and as they were those that were removed, each with the columns that place it."""
         rows = self.look_up(ids, [*columns, *may_place(self.types)])
         removals = self.removals(set(ids) - rows.keys())
-        # Where a merge brought the removal, the row that the branch itself lost counts, and not the fork's.
-        for commits in removals, {sample: self._merge_that_took(sample) for sample in removals}:
-            for before, samples in self.before(commits):
-                rows |= before.look_up(samples, [*columns, *may_place(before.types)])
+        for before, samples in self.before(removals):
+            rows |= before.look_up(samples, [*columns, *may_place(before.types)])
+        # Where a merge brought the removal, the row that the branch itself lost counts, unless the fork replaced it.
+        merges = {sample: merge for sample in removals if (merge := self._merge_that_took(sample))}
+        for before, samples in self.before(merges):
+            for sample, row in before.look_up(samples, [*columns, *may_place(before.types)]).items():
+                if row != rows.get(sample) and not self._source_had_the_row(merges[sample], sample):
+                    rows[sample] = row
         return rows
+
+    def _source_had_the_row(self, merge: Commit, sample: str) -> bool:
+        """The one that the target showed before the merge."""
+        target, source = (
+            [each for each in self._store.history(side, sample) if not each.producer]
+            for side in merge.parents
+        )
+        had = {each.commit.id for each in source if each.state != "left out"}
+        return any(each.commit.id in had for each in target if each.state in ("current", "equal"))
 
     def _merge_that_took(self, sample: str) -> Commit | None:
         """As far as `removals` has found."""
