@@ -9,3 +9,5 @@
 **Fix.** Only a later seat casts doubt on a mark, and `status` shows committed ones.
 
 **Test.** `test_a_disk_from_before_a_death_holds_up_no_restart_without_the_dead`.
+
+With the new rule, no state of the model is wrong in `vvvaa va 2 s` (141,033 states). Two members away with lost elections still did not finish, in 7 minutes.

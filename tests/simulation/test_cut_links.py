@@ -70,7 +70,7 @@ class Network(peers_module.Peers):
             return msgpack.encode(self.leader and self.cluster.node(self.leader))
         if node.name == self.leader:
             return msgpack.encode(self.lead if method == LEADS.name else [None])
-        await asyncio.sleep(HOLD_SECONDS)
+        await asyncio.sleep(HOLD_SECONDS * (method == LEADS.name))
         return NOT_LEADING
 
     async def visits(self, call):
