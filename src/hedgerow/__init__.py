@@ -35,7 +35,7 @@ from hedgerow.errors import (
 )
 
 # Python refuses to import its thread pools once the main thread has ended, which may be before the first use.
-from hedgerow.util import threads  # noqa: F401
+from hedgerow.util import forks, threads  # noqa: F401
 
 if TYPE_CHECKING:
     from hedgerow.api.differences import Origin

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 PROGRAM = """
-import itertools, os, sys, threading
+import itertools, os, sys, threading, time
 import hedgerow
 from hedgerow.folder import embedded
 
@@ -39,6 +39,14 @@ for point in itertools.count():
     if sys.argv[2] == "call":
         was_reached = interrupt_at(point, store.branches)
         require(lambda: (store.branches(), store.branches()), point)
+    elif sys.argv[2] == "reading ahead":
+        from hedgerow.client.reading import streams
+        from hedgerow.util.threads import Pool
+
+        pool = Pool(2)
+        streams._threads = lambda *_: pool
+        was_reached = interrupt_at(point, lambda: list(streams.prefetch(time.sleep, [0.002] * 4)))
+        require(lambda: (list(streams.prefetch(int, range(4))), pool.shutdown()), point)
     else:
         was_reached = interrupt_at(point, lambda: embedded.event_loop(-point))
         loop, ran = embedded.event_loop(-point), threading.Event()
@@ -50,7 +58,7 @@ for point in itertools.count():
 """
 
 
-@pytest.mark.parametrize("during", ["call", "start of the loop"])
+@pytest.mark.parametrize("during", ["call", "reading ahead", "start of the loop"])
 def test_the_next_call_is_answered(tmp_path, during):
     done = subprocess.run([sys.executable, "-c", PROGRAM, tmp_path, during], capture_output=True, text=True)
     assert done.returncode == 0, (done.stdout, done.stderr)

@@ -1,6 +1,7 @@
 """A reading thread holds nothing that another thread, or a forked child, needs."""
 
 import multiprocessing
+import os
 import subprocess
 import sys
 import threading
@@ -78,3 +79,66 @@ os._exit(0)
 """
     ran = subprocess.run([sys.executable, "-c", program, tmp_path], capture_output=True, text=True)
     assert ran.stdout.split() == ["2", "True", "0"], ran.stderr
+
+
+IMPORTING = """
+import os, signal, sys, threading
+import hedgerow
+
+pin = hedgerow.connect(sys.argv[1]).snapshot("main")
+is_importing, may_go = threading.Event(), threading.Event()
+
+class Stalling:
+    def create_module(self, spec):
+        is_importing.set()
+        may_go.wait()
+        spec.loader = self.loader
+
+    exec_module = None
+
+    def find_spec(self, name, path, target):
+        if name == "pyarrow.acero" and not is_importing.is_set():
+            spec = __import__("importlib.machinery").machinery.PathFinder.find_spec(name, path)
+            self.loader, spec.loader = spec.loader, self
+            return spec
+
+sys.meta_path.insert(0, Stalling())
+threading.Thread(target=lambda: pin.count(where="id == 'a'")).start()
+assert is_importing.wait(60)
+if sys.argv[2] == "ends":
+    os.register_at_fork(before=may_go.set)
+if not (child := os.fork()):
+    signal.alarm(30)
+    os._exit(pin.count(where="id != 'a'"))
+may_go.set()
+print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+"""
+
+
+@pytest.mark.parametrize("the_import", ["ends", "is stuck"])
+def test_a_child_filters_though_a_thread_was_importing_at_the_fork(tmp_path, the_import):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": list("abcd")})
+    ran = subprocess.run(
+        [sys.executable, "-c", IMPORTING, tmp_path, the_import], capture_output=True, text=True
+    )
+    assert ran.stdout.split() == ["3"], ran.stderr
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_child_goes_on_with_a_stream_that_was_reading_ahead():
+    may_go, parent = threading.Event(), os.getpid()
+
+    def fetch(item):
+        if item and os.getpid() == parent:
+            may_go.wait()
+        return item
+
+    stream = streams.prefetch(fetch, range(12))
+    assert next(stream) == 0
+    child = multiprocessing.get_context("fork").Process(target=lambda: os._exit(sum(stream)))
+    child.start()
+    may_go.set()
+    child.join(30)
+    status = child.exitcode
+    child.kill()
+    assert status == sum(stream) == 66

@@ -166,6 +166,21 @@ def test_a_persistent_worker_outlives_its_refusal(pin):
     loader._iterator._shutdown_workers()
 
 
+def failing(_):
+    raise hedgerow.SourceChanged("it has changed", "s0", "lab/s0.wav")
+
+
+@pytest.mark.parametrize(("kind", "start_method"), [(IterableDataset, "fork"), (MapDataset, "spawn")])
+def test_an_error_keeps_its_fields_on_its_way_out_of_a_worker(pin, kind, start_method):
+    items = iter(
+        DataLoader(kind(pin, transform=failing), num_workers=1, multiprocessing_context=start_method)
+    )
+    with pytest.raises(hedgerow.SourceChanged, match="in failing") as caught:
+        next(items)
+    items._shutdown_workers()
+    assert (caught.value.id, caught.value.place) == ("s0", "lab/s0.wav")
+
+
 @pytest.mark.parametrize("clone", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
 def test_a_copy_has_its_own_place(pin, clone):
     dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)

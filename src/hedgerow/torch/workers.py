@@ -12,6 +12,7 @@ from typing import Any
 from torch.utils.data import get_worker_info
 
 from hedgerow.torch.callers import caller, calling_loader, starting_workers
+from hedgerow.torch.failures import send_errors_whole
 from hedgerow.torch.feeds import Ours, feeds
 from hedgerow.torch.lines import Brief, Line
 from hedgerow.torch.positions import Pass
@@ -97,6 +98,7 @@ class _ToWorker:
 def _pick_up(line: Line | None) -> None:
     global _line
     _line = line
+    send_errors_whole()
 
 
 def _before_fork() -> None:

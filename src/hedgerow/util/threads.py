@@ -5,6 +5,8 @@ from collections.abc import Callable
 from concurrent import futures
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from operator import attrgetter
+from queue import SimpleQueue
 from types import TracebackType
 from typing import Any, Literal, ParamSpec, TypeVar
 
@@ -12,6 +14,13 @@ from hedgerow.util.giving_up import Interest
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+class _Condition(threading.Condition):
+    """Python's own takes and frees its lock in Python code, where Ctrl-C can leave it taken."""
+
+    __enter__ = property(attrgetter("_lock.__enter__"))
+    __exit__ = property(attrgetter("_lock.__exit__"))
 
 
 class Pool(ThreadPoolExecutor):
@@ -26,6 +35,26 @@ class Pool(ThreadPoolExecutor):
         self._room = threading.Semaphore(self._max_workers)
         self._late: set[Future[Any]] = set()
         self._interest = Interest()
+        self._idle_semaphore._cond.__class__ = _Condition  # type: ignore[attr-defined]
+
+    def _adjust_thread_count(self) -> None:
+        """Ctrl-C can leave a starting thread stuck, so the main thread starts only one that nobody need wait for."""
+        adjust = super()._adjust_thread_count
+        has_enough = self._idle_semaphore._value or len(self._threads) >= self._max_workers
+        if threading.current_thread() is not threading.main_thread() or has_enough:
+            return adjust()
+        ended = SimpleQueue[Exception | None]()
+
+        def start() -> None:
+            try:
+                adjust()
+                ended.put(None)
+            except Exception as error:
+                ended.put(error)
+
+        threading.Thread(target=start, daemon=True).start()
+        if error := ended.get():
+            raise error
 
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -40,7 +69,9 @@ class Pool(ThreadPoolExecutor):
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         call = self._interest.bound(partial(fn, *args, **kwargs))
         try:
-            return super().submit(call)
+            future = super().submit(call)
+            future._condition.__class__ = _Condition
+            return future
         except KeyboardInterrupt:
             # It may have come while a thread started. Python would wait for that one at exit, and never wake it.
             threading._register_atexit(super().shutdown, False)  # type: ignore[attr-defined]

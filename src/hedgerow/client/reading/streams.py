@@ -219,10 +219,12 @@ def prefetch(
     allowed: Callable[[], int] = lambda: _MOST_THREADS,
 ) -> Iterator[U]:
     """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
-    ahead: deque[tuple[Future[U], T]] = deque()
+    ahead: deque[tuple[Future[U], T, int]] = deque()
     answered, interest = False, Interest()
 
-    def result(work: Future[U], item: T) -> U:
+    def result(work: Future[U], item: T, pid: int) -> U:
+        if pid != os.getpid():  # A fork has left its thread behind.
+            return fetch(item)
         try:
             return work.result()
         except Unavailable:
@@ -233,9 +235,9 @@ def prefetch(
     try:
         _reading_ahead.add(interest)
         for item in items:
-            level = _level.get()
+            level, pid = _level.get(), os.getpid()
             work = interest.bound(partial(_at_level, level + 1, fetch, item))
-            ahead.append((_threads(os.getpid(), level).submit(work), item))
+            ahead.append((_threads(pid, level).submit(work), item, pid))
             if len(ahead) == at_once < most and answered and not ahead[0][0].done():
                 at_once += 1
             while len(ahead) >= min(at_once, allowed()):
@@ -246,8 +248,9 @@ def prefetch(
     finally:
         interest.give_up()
         _reading_ahead.discard(interest)
-        for unwanted, _ in ahead:
-            unwanted.cancel()
+        for unwanted, _, pid in ahead:
+            if pid == os.getpid():
+                unwanted.cancel()
 
 
 _reading_ahead: set[Interest] = set()
