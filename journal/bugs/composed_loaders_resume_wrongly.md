@@ -4,7 +4,10 @@
 
 **The promise.** A resumed run goes on at the next batch or is refused, and the guide's recipes resume.
 
-**Open.**
+**Open:** 4 and 7 to 10.
+
+**Fix** of the rest. A worker's own `seek` is not held against the brief (1). A part that the loader still holds is not missing (2). An explicit `seek` to 0 counts beside another dataset's place (3).
+The state is kept under a limit (5). Only the first rank compares identities (6).
 
 | | how it shows | cause | in 0.7.0 |
 | --- | --- | --- | --- |

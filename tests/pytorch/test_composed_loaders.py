@@ -48,7 +48,6 @@ def moved(pin, epoch, done, **options):
     return batches
 
 
-@is_wrong
 def test_a_persistent_worker_may_seek(pin, monkeypatch):
     batches, line = Batches(pin, ["n"], batch_size=2), Line(1)
     line.tell(Brief(time.monotonic_ns(), caller(), None))
@@ -59,7 +58,6 @@ def test_a_persistent_worker_may_seek(pin, monkeypatch):
     assert len(list(batches)) == 5
 
 
-@is_refused
 def test_a_concatenation_resumes_in_a_part_that_was_not_yet_read(pin, path):
     class Skipping(StatefulLoader):
         """Like torchdata's, it reads no row that it skips by index."""
@@ -76,7 +74,6 @@ def test_a_concatenation_resumes_in_a_part_that_was_not_yet_read(pin, path):
     assert_resumes(make, path, 4)
 
 
-@is_refused
 def test_a_chain_resumes_between_its_parts(pin, path):
     def make(epoch, steps):
         parts = enumerate([min(steps, 8), max(steps - 8, 0)])
@@ -86,7 +83,6 @@ def test_a_chain_resumes_between_its_parts(pin, path):
     assert_resumes(make, path, 8)
 
 
-@is_refused
 def test_a_short_loader_resumes_at_the_start_of_its_cycle(pin, path):
     def make(epoch, steps):
         return [moved(pin, epoch, steps, batch_size=2), moved(pin, epoch, steps % 2, batch_size=8)]
@@ -105,7 +101,6 @@ def test_a_wrapper_may_look_rows_up(pin, path):
     assert_resumes(lambda *place: DataLoader(Noisy(moved(pin, *place, batch_size=2)), None), path, 3)
 
 
-@is_refused
 def test_each_rank_may_have_its_own_filter(pin, path):
     def reading(where):
         return lambda *_: IterableDataset(pin, ["n"], where=where, shard=(0, 1), batch_size=2)
@@ -116,7 +111,6 @@ def test_each_rank_may_have_its_own_filter(pin, path):
         assert fit(reading("n >= 8"), path, rank=(1, 2)) == fit(reading("n >= 8"), rank=(1, 2))[1:]
 
 
-@is_wrong
 def test_a_state_that_spans_limited_epochs_is_kept(pin, path):
     class Endless(StatefulLoader):
         __module__ = StatefulLoader.__module__

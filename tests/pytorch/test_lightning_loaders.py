@@ -236,7 +236,7 @@ def test_any_other_dataset_reads_as_with_no_trainer(pin, tmp_path, stop, trainin
 def as_of_0_7(path):
     checkpoint = torch.load(path)
     saved = checkpoint["hedgerow"]
-    del saved["datasets"], saved["began"]["identity"], saved["began"]["rank"]
+    del saved["datasets"], saved["began"]["identity"], saved["began"]["rank"], saved["began"]["is_moved"]
     return checkpoint, saved
 
 

@@ -73,6 +73,7 @@ class Cursor:
     def move(self, epoch: int, start: int) -> None:
         self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
         self._latest.numpy()[:] = self._point
+        self._is_the_ranks = torch.utils.data.get_worker_info() is None
 
     @contextmanager
     def begin(self, holds: bool, briefed: int) -> Iterator[Point]:
@@ -89,7 +90,10 @@ class Cursor:
         # A wrapper may begin the dataset again within one pass of a worker.
         fetcher = calling_fetcher() if info else None
         is_again, self._last = info is not None and self._last == (name, fetcher), (name, fetcher)
-        is_new = not is_again and point.chosen <= briefed if briefed else used[2 + worker] < point.chosen
+        if briefed and self._is_the_ranks:
+            is_new = not is_again and point.chosen <= briefed
+        else:
+            is_new = used[2 + worker] < point.chosen
         is_first = is_new and (used[0] < point.chosen or used[1] == name)
         yield point if is_first or (holds and not is_again) else point._replace(start=0)
         if is_first:

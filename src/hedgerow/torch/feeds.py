@@ -85,6 +85,10 @@ class Feed:
     def holds_a_dataset(self) -> bool:
         return any(issubclass(type(each), Ours) for each in self._held())
 
+    def held_rows(self) -> set[int]:
+        """The identities of the indexed datasets that the loader holds, whether it has read them or not."""
+        return {getattr(each, "_rows", 0) for each in self._held() if issubclass(type(each), Ours)}
+
     def note(self, dataset: Ours, began: Pass) -> None:
         if self._noted_for is not self._fetcher:
             self._noted_for, self._passes = self._fetcher, {}

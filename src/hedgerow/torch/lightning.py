@@ -90,6 +90,10 @@ class _Fit:
     def _enter(self) -> None:
         self._entered = self.trainer.fit_loop.epoch_progress.current.processed
 
+    def _has_a_limit(self) -> bool:
+        limit = self.trainer.limit_train_batches
+        return isinstance(limit, int) or bool(limit < 1)
+
     def _all_steps(self) -> int:
         return int(self.trainer.fit_loop.epoch_loop.batch_progress.total.processed)
 
@@ -101,7 +105,7 @@ class _Fit:
         if not (counts := _counts(checkpoint)) or not (latest or self.feed.holds_a_dataset()):
             return
         epochs, steps = counts
-        is_over = self.feed not in feeds or _is_last(steps)
+        is_over = self.feed not in feeds or (_is_last(steps) and not self._has_a_limit())
         if is_torchdatas(loader) and (is_over or (latest and latest.began.is_direct)):
             # Its count includes a batch that Lightning has read ahead, and is 0 once the fit is over. That of an
             # epoch's last step would empty the next epoch.
@@ -165,12 +169,14 @@ class _Fit:
         if not self._step:
             began = now.began
             # Under a limit, a wrapper's epochs need not be Lightning's.
-            is_known = began.is_direct or self.trainer.limit_train_batches == 1.0
+            is_known = began.is_direct or not self._has_a_limit()
             if before and is_known and began.start and began.epoch > before.began.epoch:
                 raise resumes.stale_seek(began, "some")
             return
+        if before and not self.trainer.is_global_zero:
+            before = before._replace(datasets={})  # They are the first rank's, and this one may have others.
         if before:
-            resumes.require_same(before, now, self.trainer.is_global_zero)
+            resumes.require_same(before, now, self.trainer.is_global_zero, self.feed.held_rows())
         if not self._is_restored:
             resumes.require_place(before, now, passes, self._step)
             named = before.datasets if before else {}

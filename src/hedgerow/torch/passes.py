@@ -95,10 +95,10 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
         stride = loader.batch_size * (ranks if self._counts_all_ranks else 1)
         sequence = zlib.crc32(repr(self._sequence()).encode())
         identity = checksum(sequence, self._identity())
-        self._note(
-            brief,
-            Pass(epoch, start, ranks, loader.workers, position.is_direct, sequence, stride, identity, rank),
+        began = Pass(
+            epoch, start, ranks, loader.workers, position.is_direct, sequence, stride, identity, rank
         )
+        self._note(brief, began._replace(is_moved=self._is_explicit and point.epoch == epoch))
         return epoch, start
 
     @abstractmethod

@@ -20,6 +20,8 @@ class Pass(NamedTuple):
     identity: int = 0
     """A checksum of all that decides the items, beside the epoch."""
     rank: int = 0
+    is_moved: int = False
+    """Whether the program chose this place, which may be the start."""
 
 
 class Position(NamedTuple):

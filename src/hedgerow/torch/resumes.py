@@ -59,7 +59,7 @@ class Epoch(NamedTuple):
         return self.began._replace(start=self.began.start + (step - self.step) * self.began.stride)
 
 
-def require_same(before: Epoch, now: Epoch, is_first_rank: bool) -> None:
+def require_same(before: Epoch, now: Epoch, is_first_rank: bool, held: set[int]) -> None:
     """Lightning ends an epoch when its own count reaches the loader's length, whatever is left."""
     then, began = before.began, now.began
     counts_ranks = math.isfinite(now.steps) or not began.stride
@@ -73,7 +73,7 @@ def require_same(before: Epoch, now: Epoch, is_first_rank: bool) -> None:
         is_other = bool(then.is_direct and then.sequence != began.sequence)
     else:
         old, new = before.datasets.keys(), now.datasets.keys()
-        is_other = bool(old - new and new - old)
+        is_other = bool(old - new - held and new - old)
         # Only the first rank's shard is in the checkpoint.
         is_other |= bool(
             is_first_rank and began.is_direct and then.ranks == began.ranks and then.rank != began.rank
@@ -89,8 +89,12 @@ def require_place(before: Epoch | None, now: Epoch, passes: list[Pass], step: in
         wanted = before.at(step)[:2]
     else:
         for each in passes:
-            if each is began or not named or each.identity in named:
-                require_moved(each, named.get(each.identity, 0), step)
+            if each is began or each.identity in named:
+                require_moved(
+                    each._replace(is_moved=each.is_moved and each is not began),
+                    named.get(each.identity, 0),
+                    step,
+                )
         if before or not math.isfinite(now.steps):
             return
         wanted = began.epoch, step * began.stride  # Only the `start` can show on how many ranks it was saved.
@@ -105,7 +109,7 @@ def require_moved(began: Pass, epoch: int, step: int) -> None:
     """For a dataset that was under way in this epoch of its own, and cannot find its place."""
     if not began.stride:
         raise InvalidInput(_STARTS_AGAIN)
-    if not began.start or began.epoch < epoch:
+    if not (began.start or began.is_moved) or began.epoch < epoch:
         raise InvalidInput(
             f"Lightning resumes after {step} steps of an epoch, and only a plain DataLoader of one dataset finds its"
             f" place by itself: call seek(epoch, done) on each dataset in train_dataloader, {_OR_ELSE}"
