@@ -1,7 +1,9 @@
 # What testing the journal showed
 
 A model tested the journal's ancestry, and found `bugs/a_checkpoint_forgets_its_ancestry.md`.
-That stopped the recorded load in its seventh round, before the final reading. The load must be run again.
+That stopped the recorded load in its seventh round, before the final reading.
+With the fix, two recorded loads passed: 4,136 calls, in 13 rounds of a change of machines and a fault.
+They had no client for pins, and their judge missed a planted loss of one.
 
 ## What held
 
