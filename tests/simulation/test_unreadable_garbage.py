@@ -3,9 +3,7 @@
 import asyncio
 import time
 from dataclasses import replace
-from datetime import datetime
 from functools import partial
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -18,7 +16,6 @@ from hedgerow.api.access import OWNER
 from hedgerow.collect import check, counts, epochs, full, sparing
 from hedgerow.collect.published import is_garbage
 from hedgerow.engine.core import Engine
-from hedgerow.engine.history import merged
 from hedgerow.index import workshop
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
@@ -73,11 +70,6 @@ def run(story, spares_whole_epochs=True):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(workshop, "monotonic", world.loop.time)
             patch.setattr(time, "time", lambda: START + world.loop.now)  # Objects' names follow from it.
-            patch.setattr(
-                merged,
-                "datetime",
-                SimpleNamespace(now=lambda zone: datetime.fromtimestamp(time.time(), zone)),
-            )
             patch.setattr(sparing.Look, "_stays_partial", lambda *_: spares_whole_epochs)
             await story(world, await Store().open(world))
 

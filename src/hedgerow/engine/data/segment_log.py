@@ -71,7 +71,9 @@ class Log:
         scanned = await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count)
         parts = [decode(stored.value, type=LogPart) for _, stored in scanned]
         names = [it.entries for it in parts if isinstance(it.entries, str) and it.first < first + count]
-        moved = iter(await map_until_failure(self._objects.get, names, _PARTS_AT_ONCE, Unavailable))
+        moved = iter(
+            await map_until_failure(self._objects.get, names, _PARTS_AT_ONCE, Unavailable) if names else ()
+        )
         entries: list[Segment | None] = []
         for part in parts:
             skip = first + len(entries) - part.first
