@@ -15,7 +15,7 @@ from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
-from hedgerow.engine.operations.commit_ids import is_collected, resolve_commit
+from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.operation import resolve
 from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
@@ -24,7 +24,6 @@ from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
-from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import offload
 
 _Rows: TypeAlias = tuple[list[messages.Sparse] | None, pa.Table]
@@ -155,10 +154,9 @@ async def _expecting(engine: Engine, commit_ids: list[str]) -> AsyncIterator[Non
             raise InvalidInput(f"{commit_id!r:.80} is not a commit id")
     try:
         yield
-    except Unavailable as error:
+    except Unavailable:
         for commit_id in commit_ids:
-            if isinstance(error, Absent) or await is_collected(engine, commit_id):
-                await resolve_commit(engine, commit_id)
+            await resolve_commit(engine, commit_id)
         raise
 
 
