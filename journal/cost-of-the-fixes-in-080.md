@@ -14,6 +14,14 @@
 
 The medians are level. The runs vary by more than a tenth, so a smaller cost would not show.
 
+## Messages
+
+At 8 cycles a second on three nodes, `test_bench_wire.py` counted 78.4 and 79.7 sends a cycle on 0.7.0, and 80.4 to 81.2 now. Round trips went from 21.8 and 23.9 to between 24.5 and 25.1.
+A count by method puts 1.4 sends on [reading the members' clocks](noticing-a-suspension.md), which a fix needs. The rest is level: 30 are the journal's letters, and 5 are pings.
+
+**So its limits were raised,** from 80 to 85 and from 25 to 27. They were meant to be a tenth above the counts, but 0.7.0 had used that room up, for a reason that nobody has found.
+Fewer pings or heartbeats would have kept the old limits, but they decide how soon a failure is noticed.
+
 ## Everyday calls on a folder
 
 `python benchmarks/everyday.py`. Medians in ms, 0.7.0 first. Small is 100 rows or 10 clips. Large is 200,000 rows, of which a tenth are replaced or removed, or 2,000 clips of 2 s.

@@ -44,13 +44,15 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | `a_replacement_by_null_has_two_names` | Open, with an expected failure. Its fix there made other merges conflict. |
 | `a_relay_dropped_copies_for_unread_fragments` | Absent: its test passes on 0.7.0. |
 | `a_sweep_needed_a_temporary_file`, `a_new_mark_had_the_time_of_the_first`, `native_cache_kept_two_links_for_a_key`, `a_failure_waited_for_the_list_that_it_held_back` | Absent, by reading: the code at fault is not here. |
-| `a_list_of_pages_took_forty_times_its_size`, `fronts_that_disagree_on_a_holder`, `sends_crept_up_to_their_limit`, `handshakes_held_the_journals_loop` | Not run. Their accounts blame unreleased code. |
+| `a_list_of_pages_took_forty_times_its_size`, `fronts_that_disagree_on_a_holder`, `handshakes_held_the_journals_loop` | Not run. Their accounts blame unreleased code. |
+| `sends_crept_up_to_their_limit` | 0.7.0 has it too: see [the costs](cost-of-the-fixes-in-080.md#messages). |
 | `waits_meant_for_one_node_were_spent_on_several` | Not tried. It costs only time. |
 
 ## Checks that are still owed
 
 - The storms of moves have no cache, no full disks and not the real guard. None checks that calls and bytes stay bounded.
 - `test_hosts.py::test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns[mounted-a local disk]` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
-- In that run, `test_a_store_that_went_back_and_lost_nothing_is_backed_up_whole[True-parked]` took 601 s and passed, where it takes one. It did not repeat in 24 runs. A simulation can swallow pytest's timeout, and a failed story of backups hangs.
+- `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree, and not since.
+- Beside the first, `test_a_store_that_went_back_and_lost_nothing_is_backed_up_whole[True-parked]` took 601 s and passed, where it takes one. It did not repeat in 24 runs. A simulation can swallow pytest's timeout, and a failed story of backups hangs.
 - A reviewing model found these looser: `laws/witness.py` and `withdrawn.py`, which accept either answer where a withdrawal may be renewed; WMA's length in `test_corpus_cut_short.py`; one story of `test_corpus_after_a_copy.py`; and the reach of `test_cold_starts.py` and `replica_rig.py`. It saw `test_starvation.py` before its second bound was raised.
 - `containers.py` stays, for truncation and AMR. The script for a second upgrade after going back must restore `secrets/` too.

@@ -17,8 +17,8 @@ from hedgerow.util.tcp import TcpMeter
 LOAD = Settings(
     run="wire", base="b", rows=100_000, rate=8, seconds=6, open_branches=4, twist_share=0, processes=1
 )
-MOST = {"packets": 188, "bytes": 1_300_000, "sends": 80, "round_trips": 25}
-"""A tenth above what was measured, and one more move of packs. Lower these along with the counts."""
+MOST = {"packets": 188, "bytes": 1_300_000, "sends": 85, "round_trips": 27}
+"""At most a tenth above what was measured, and one more move of packs. Lower these along with the counts."""
 
 
 def test_a_cycle_on_three_nodes_stays_within_its_counts(tmp_path):
