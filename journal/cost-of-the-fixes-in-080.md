@@ -17,7 +17,7 @@ The medians are level. The runs vary by more than a tenth, so a smaller cost wou
 ## Messages
 
 At 8 cycles a second on three nodes, `test_bench_wire.py` counted 78.4 and 79.7 sends a cycle on 0.7.0, and 80.4 to 81.2 now. Round trips went from 21.8 and 23.9 to between 24.5 and 25.1.
-A count by method puts 1.4 sends on [reading the members' clocks](noticing-a-suspension.md), which a fix needs. The rest is level: 30 are the journal's letters, and 5 are pings.
+A count by method puts 1.4 sends on [reading the members' clocks](noticing-a-suspension.md), which a fix needs. That explains only a part of the round trips. The other sends are level: 30 are the journal's letters, and 5 are pings.
 
 **So its limits were raised,** from 80 to 85 and from 25 to 27. They were meant to be a tenth above the counts, but 0.7.0 had used that room up, for a reason that nobody has found.
 Fewer pings or heartbeats would have kept the old limits, but they decide how soon a failure is noticed.

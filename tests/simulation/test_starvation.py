@@ -87,7 +87,7 @@ def test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns():
         asked = set()
         simulate(seed, story, [(Reservations, "turn", noting)])
     assert len(waits) > 20 * 8 and not needless
-    assert sum(map(bool, waits)) < len(waits) / 10
+    assert sum(map(bool, waits)) < len(waits) / 20
 
 
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():

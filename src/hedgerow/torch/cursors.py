@@ -84,7 +84,10 @@ class Cursor:
         info = torch.utils.data.get_worker_info()
         worker, name = (info.id, briefed or info.seed - info.id) if info else (0, -1)
         # A worker may be slow to start, so its first pass is the one that was next when it was made.
-        point = Point(*self._latest.tolist()) if self._persisted else self._point
+        # But if it has been briefed for a later one by now, it speaks for that.
+        latest = Point(*self._latest.tolist())
+        is_current = self._persisted or (self._is_the_ranks and latest.chosen <= briefed)
+        point = latest if is_current else self._point
         self._persisted = info is not None
         used = self._used.numpy()
         # A wrapper may begin the dataset again within one pass of a worker.
