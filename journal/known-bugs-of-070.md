@@ -53,6 +53,6 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 - The storms of moves have no cache, no full disks and not the real guard. None checks that calls and bytes stay bounded.
 - `test_hosts.py::test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns[mounted-a local disk]` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
 - `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree, and not since.
-- Beside the first, `test_a_store_that_went_back_and_lost_nothing_is_backed_up_whole[True-parked]` took 601 s and passed, where it takes one. It did not repeat in 24 runs. A simulation can swallow pytest's timeout, and a failed story of backups hangs.
+- Beside the first, `test_a_store_that_went_back_and_lost_nothing_is_backed_up_whole[True-parked]` took 601 s and passed, where it takes one. Probably a leftover `DataLoader` was collected while the clock was frozen, as two later hangs showed. `tests/conftest.py` now prevents that. A simulation can swallow pytest's timeout, and a failed story of backups hangs.
 - A reviewing model found these looser: `laws/witness.py` and `withdrawn.py`, which accept either answer where a withdrawal may be renewed; WMA's length in `test_corpus_cut_short.py`; one story of `test_corpus_after_a_copy.py`; the planted faults of `test_changing_voters.py`; and the reach of `test_cold_starts.py` and `replica_rig.py`. So are `test_starvation.py` and `test_bench_wire.py`.
 - `containers.py` stays, for truncation and AMR. The script for a second upgrade after going back must restore `secrets/` too.

@@ -1,14 +1,20 @@
 """Fixtures that give a test a store, in a folder and in a cluster."""
 
 import fcntl
+import multiprocessing.connection
 import os
 import shutil
+import time
 import uuid
 import zlib
+from types import SimpleNamespace
 
 import pytest
 
 import hedgerow
+
+# Simulations freeze `time.monotonic`. An earlier test's loader that is collected in one would wait for ever.
+multiprocessing.connection.time = SimpleNamespace(**vars(time))
 
 STARTS_AT_ONCE = 4
 """A cluster costs most of its CPU as it starts."""
