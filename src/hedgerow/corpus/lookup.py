@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sqlite3
+import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
@@ -11,43 +12,52 @@ import numpy as np
 
 
 class Lookup:
-    """Text keys to JSON-like values."""
+    """Text keys to JSON-like values. Threads may share it, and outlast it: their next call then fails."""
 
     def __init__(self) -> None:
         self._db = sqlite3.connect("", check_same_thread=False)  # unnamed: it goes when we do, even if killed
         self._db.execute("PRAGMA journal_mode = OFF")
         self._db.execute("PRAGMA cache_size = -16384")
         self._db.execute("CREATE TABLE map (key TEXT PRIMARY KEY, value BLOB)")
+        self._lock = threading.Lock()  # To close a connection under a statement crashes the interpreter.
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._db.close()
+        with self._lock:
+            self._db.close()
 
     def add(self, key: str, value: object) -> bool:
         """False, with no change, if the key is already there."""
         row = (key, msgspec.msgpack.encode(value))
-        return self._db.execute("INSERT OR IGNORE INTO map VALUES (?, ?)", row).rowcount == 1
+        with self._lock:
+            return self._db.execute("INSERT OR IGNORE INTO map VALUES (?, ?)", row).rowcount == 1
 
     def put(self, key: str, value: object) -> None:
         """Sets the value. A key keeps its place in `items`."""
         row = (key, msgspec.msgpack.encode(value))
-        self._db.execute("INSERT INTO map VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2", row)
+        self._rows("INSERT INTO map VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2", *row)
 
     def get(self, key: str) -> Any:
-        row = self._db.execute("SELECT value FROM map WHERE key = ?", (key,)).fetchone()
-        return row and msgspec.msgpack.decode(row[0])
+        rows = self._rows("SELECT value FROM map WHERE key = ?", key)
+        return msgspec.msgpack.decode(rows[0][0]) if rows else None
 
     def starting(self, prefix: str) -> list[Any]:
         """The values of the keys that start so."""
         query = "SELECT value FROM map WHERE key >= ?1 AND key < ?1 || char(0x10FFFF)"
-        return [msgspec.msgpack.decode(value) for (value,) in self._db.execute(query, (prefix,))]
+        return [msgspec.msgpack.decode(value) for (value,) in self._rows(query, prefix)]
 
     def items(self) -> Iterator[tuple[str, Any]]:
         """In the order of their first arrival."""
-        for key, value in self._db.execute("SELECT key, value FROM map ORDER BY rowid"):
-            yield key, msgspec.msgpack.decode(value)
+        query, place = "SELECT rowid, key, value FROM map WHERE rowid > ? ORDER BY rowid LIMIT 64", 0
+        while rows := self._rows(query, place):
+            place = rows[-1][0]
+            yield from ((key, msgspec.msgpack.decode(value)) for _, key, value in rows)
+
+    def _rows(self, query: str, *arguments: object) -> list[Any]:
+        with self._lock:
+            return self._db.execute(query, arguments).fetchall()
 
 
 class Hashes:

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import errno
 import os
-import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -27,7 +26,7 @@ _PAUSES_SECONDS = 0.1, 0.5
 
 class _Seen:
     def __init__(self, versions: Lookup) -> None:
-        self.versions, self.lock, self.has_failures = versions, threading.Lock(), False
+        self.versions, self.has_failures = versions, False
 
 
 _seen: ContextVar[_Seen | None] = ContextVar("seen", default=None)
@@ -48,8 +47,7 @@ def note(source: str, version: str) -> bool:
     """Whether this is the version that was seen first. An empty one says nothing."""
     if not version or not (seen := _seen.get()):
         return True
-    with seen.lock:
-        return seen.versions.add(key := ascii(source), version) or bool(seen.versions.get(key) == version)
+    return seen.versions.add(key := ascii(source), version) or bool(seen.versions.get(key) == version)
 
 
 def require(source: str, version: str) -> None:
@@ -94,8 +92,7 @@ def has_failures() -> bool:
 def failure(source: object) -> str | None:
     if not (seen := _seen.get()) or not seen.has_failures:
         return None
-    with seen.lock:
-        cause: bytes | None = seen.versions.get(f"!{source!a}")
+    cause: bytes | None = seen.versions.get(f"!{source!a}")
     return cause.decode(errors="surrogatepass") if cause else None
 
 
@@ -108,7 +105,6 @@ def failing_alike(source: object) -> Iterator[None]:
         yield
     except BadRow as error:
         if seen := _seen.get():
-            with seen.lock:
-                seen.versions.add(f"!{source!a}", str(error).encode(errors="surrogatepass"))
-                seen.has_failures = True
+            seen.versions.add(f"!{source!a}", str(error).encode(errors="surrogatepass"))
+            seen.has_failures = True
         raise
