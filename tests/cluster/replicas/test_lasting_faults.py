@@ -4,6 +4,7 @@ import asyncio
 import gc
 import tracemalloc
 import weakref
+from types import SimpleNamespace
 
 import pytest
 from replica_rig import with_rig
@@ -45,6 +46,12 @@ async def test_a_refused_copy_keeps_no_payload_alive(rig, writer, size, monkeypa
 @pytest.mark.usefixtures("no_automatic_collections")
 @pytest.mark.parametrize("is_old", [False, True])
 def test_a_few_large_objects_in_a_cycle_are_freed(is_old, monkeypatch):
+    class Process:
+        """The real one need not grow, since it has the room that earlier tests freed."""
+
+        def memory_info(self):
+            return SimpleNamespace(rss=tracemalloc.get_traced_memory()[0], shared=0)
+
     class Cycle:
         pass
 
@@ -63,4 +70,6 @@ def test_a_few_large_objects_in_a_cycle_are_freed(is_old, monkeypatch):
 
     for name, value in {"_SECONDS": 0.01, "_GROWTH_SHARE": 0, "_LEAST_GROWTH_BYTES": 1 << 20}.items():
         monkeypatch.setattr(cycles, name, value)
+    monkeypatch.setattr(cycles, "psutil", SimpleNamespace(Process=Process))
+    tracemalloc.start()
     asyncio.run(main())
