@@ -138,7 +138,7 @@ def run(seed, settings=(), spare_the_first=True, kind=Story):
         story, folder, made = kind(world), beside(world, FolderRefs), []
 
         async def back_up_often():
-            while story.running:
+            while story.running and not running.done():
                 await story.rest(2)
                 runner, told = Process(folder), set(story.history.told)
                 # A spared run is not killed, nor so slow that it outlasts the story's processes.

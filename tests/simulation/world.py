@@ -12,6 +12,7 @@ from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
+from threading import get_ident
 from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
@@ -288,6 +289,12 @@ class World:
                 return process
 
 
+def in_this_thread(module, name, simulated):
+    """A setting that leaves the threads of earlier tests their own clock, and keeps them from drawing on the seed."""
+    real, thread = getattr(module, name), get_ident()
+    return module, name, lambda *args, **how: (simulated if get_ident() == thread else real)(*args, **how)
+
+
 def simulate(seed, story, settings=()):
     """Run `await story(world)`."""
     with ExitStack() as stack:
@@ -296,11 +303,11 @@ def simulate(seed, story, settings=()):
         for target, name, value in [
             *SMALL_SIZES,
             *settings,
-            (os, "urandom", world.random.randbytes),
-            (random, "randrange", world.random.randrange),
-            (time, "monotonic", loop.time),
-            (workshop, "monotonic", loop.time),
-            (time, "time", lambda: START + loop.now),
+            in_this_thread(os, "urandom", world.random.randbytes),
+            in_this_thread(random, "randrange", world.random.randrange),
+            in_this_thread(time, "monotonic", loop.time),
+            in_this_thread(workshop, "monotonic", loop.time),
+            in_this_thread(time, "time", lambda: START + loop.now),
         ]:
             stack.enter_context(patch.object(target, name, value))
         with asyncio.Runner(loop_factory=lambda: loop) as runner:

@@ -120,7 +120,7 @@ class Lab(contextlib.ExitStack):
                 self.callback(subprocess.run, ["umount", "--lazy", own / "mount"], check=True)
         folder = (own / "mount" if self.kind == "mounted" else self.disk) / store
         process = subprocess.Popen(
-            [*prefix, sys.executable, "-c", HOST, folder, name, boot, self.kind],
+            [*prefix, sys.executable, "-X", "faulthandler", "-c", HOST, folder, name, boot, self.kind],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
