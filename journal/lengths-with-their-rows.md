@@ -29,7 +29,7 @@ Now only a value that the importer stored together with its row stays. It is par
 One trace remains: a row that Python imports under the same id, with the very same audio, shows the length that was measured for it.
 
 A revert by 0.6.0 did take lengths. A plain import's new row now restores them, and its merge needs no right to replace for that. `enrich` could restore them there anyway.
-0.6.0 attached its lengths, and nothing tells them from those of a user, so a revert of its import still takes them. A corrected rerun that lacks that revert then fares as in the table above.
+0.6.0 attached its lengths in a commit of their own. [They are told by its op id](bugs/revert_takes_the_lengths_that_060_attached.md).
 
 The cost: a commit's `added` counts lengths as well as rows, as a merge's does. The report leaves them out.
 6,000 clips of 54 KB took 3.8 and 3.2 s against 0.6.0's 5.0 and 3.2, and their rerun 2.8 and 3.1 s against 2.9 and 2.4, on three busy cores.

@@ -6,6 +6,8 @@
 
 **How it shows.** Under 0.6.0, a trunk reverts a row and then removes its id. An older fork now merges the trunk, reverts that, and is merged. The row returns to the trunk with no conflict. Release 0.7.0 does the same. If a later release made the removal, the merge is refused.
 
-**Cause.** Probably, by reading: such a withdrawal has the time 0, which `routes.held_apart` drops, so `renewals` never renews it.
+**Cause.** All noted withdrawals were read as one, with the time 0, so no route to any of them could be found. And a revert only turned its notes off, on every branch that merged it. So a restore also answered a note that it never saw.
 
-**Open.**
+**Fix.** Each note is a withdrawal with its own name and time. A revert stores its end in the cell, as for any other, and turns no switch.
+
+**Test.** `tests/format/test_stored_notes_are_renewed.py`.

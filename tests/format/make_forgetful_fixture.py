@@ -1,13 +1,19 @@
 """Writes histories of which their writer recorded too little. Run it under the release that wrote the format named."""
 
+import os
 import sqlite3
+import subprocess
 import sys
 import tarfile
 import tempfile
+import wave
 from contextlib import closing
+from importlib.metadata import version
 from pathlib import Path
 
 import hedgerow
+
+MANY = [f"many{number}" for number in range(40)]
 
 
 def path_of(name):
@@ -144,13 +150,50 @@ def write_forked(store):
     store.merge("fork", into="main")
 
 
+def write_regrets(store):
+    """On each branch a removal of `MANY` is reverted, or else overruled."""
+    store.create_branch("before", "main")
+    job = store.branch("main").import_rows({"id": MANY, "text": ["wrong"] * len(MANY)}, op_id="import")
+    consent = store.create_branch("consent", "main").remove(MANY)
+    for name in "undone", "gone", "redone", "twins", "restored":
+        branch = store.create_branch(name, "main")
+        if name == "restored":
+            store.merge(consent.id, name)
+            flag = "replace" if version("hedgerow") == "0.6.0" else "restore"
+            branch.import_rows({"id": MANY}, op_id="restore", **{flag: True})
+        removal = branch.remove(MANY)
+        if name == "twins":
+            store.merge(consent.id, name)
+        undone = store.revert(removal.id, name)
+        if name in ("gone", "redone"):
+            store.revert((job if name == "gone" else undone).id, name)
+    store.revert(store.merge(consent.id, store.create_branch("merged", "main").name).id, "merged")
+
+
+def write_lengths(store):
+    """The command imports one clip twice. Another process attaches a length to a third row, and `main` gets both."""
+    with tempfile.TemporaryDirectory() as scratch:
+        with wave.open(f"{scratch}/x.wav", "wb") as clip:
+            clip.setparams((1, 1, 8000, 0, "NONE", ""))
+            clip.writeframes(bytes(2000))
+        for name in "wrong", "right":
+            Path(scratch, "t.csv").write_text(f"id,wav,text\nx,x.wav,{name}\n")
+            command = "import", f"{scratch}/t.csv", "--into", name
+            subprocess.run([sys.executable, "-m", "hedgerow", *command], check=True)
+    program = "import sys, hedgerow; hedgerow.connect(sys.argv[1]).branch('wrong').import_rows({'id': ['y']})"
+    subprocess.run([sys.executable, "-c", program, os.environ["HEDGEROW_STORE"]], check=True)
+    store.branch("wrong").attach("import", {"id": ["y"], "duration": [9.0]})
+    store.merge("wrong", "main", op_id="merge")
+
+
 def main(name):
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
-        store = hedgerow.connect(folder)
+        store, os.environ["HEDGEROW_STORE"] = hedgerow.connect(folder), str(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
         writers += write_missed, write_again, write_elsewhere, write_withdrawals, write_notes, write_forked
+        writers += write_regrets, write_lengths
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))

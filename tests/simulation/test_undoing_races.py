@@ -106,6 +106,33 @@ class UndoingStory(Story):
         )
 
 
+class RoutesStory(UndoingStory):
+    """Each worker reverts the merge of a fork, just as the fork's parent is merged with the same withdrawal."""
+
+    async def worker(self, name):
+        history, consent, job = self.history, f"{name}/consent", f"{name}/job"
+        await history.add("main", {name: 0})
+        await history.branch(consent, "main")
+        await history.do(messages.Remove, consent, data=pa.table({"id": [name]}))
+        await history.branch(job, consent)
+        await history.add(job, {f"junk of {name}": 0})
+        bad = await history.merge(job, "main")
+        if name in "ab":
+            await history.branch(fix := f"{name}/fix", "main")
+            await history.do(messages.Revert, bad.id, fix)
+        undoing = asyncio.create_task(
+            history.merge(fix, "main") if name in "ab" else history.do(messages.Revert, bad.id, "main")
+        )
+        await self.rest(0.01)
+        await asyncio.gather(history.merge(consent, "main"), undoing)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 6))
+def test_a_revert_ends_no_withdrawal_that_is_merged_meanwhile(seed, caplog):
+    simulate(seed, lambda world: RoutesStory(world).run())
+    assert_no_surprises(caplog)
+
+
 def run(seed, settings=()):
     return simulate(seed, lambda world: UndoingStory(world).run(), settings)
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import dating, lookup
+from hedgerow.engine.cells import dating, lookup, old_reverts
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.switches import Switches
@@ -25,16 +25,16 @@ from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Re
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
 from hedgerow.format import notes
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct, grouped, joined
 from hedgerow.format.segment import AGAIN_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.util.tasks import offload
 
 LAST_UNMARKED_FORMAT = 4
 TAKEN_BACK = Switches(notes.TAKEN_BACK)
-"""By their numbers, the segments of `AGAIN_PRODUCER` that a revert has undone."""
+"""By their numbers, the segments of `AGAIN_PRODUCER` that a revert undid before release 0.8.0."""
 _AGAIN = bytes(NAME_BYTES)
-"""The name and the content of the withdrawal that such a segment stands for."""
+"""Release 0.7.0 stored the withdrawals of all such segments under this name, so each has it besides its own."""
 
 
 async def among(engine: Engine, version: Version, found: Found, claims: Claims) -> Mask:
@@ -83,13 +83,27 @@ async def read_rows(engine: Engine, version: Version, found: Found, claims: Clai
     )
 
 
+async def _read_unended(engine: Engine, version: Version, found: Found, claims: Claims) -> list[Step]:
+    steps = await dating.read_rows(engine, version, found, claims)
+    return steps + await _marks(engine, version, steps, found, claims)
+
+
 async def marked(
     engine: Engine, version: Version, steps: list[Step], found: Found, claims: Claims
 ) -> list[Step]:
-    """The dated steps of a version's cells, and those that mark the withdrawals of earlier formats."""
+    """The dated steps of a version's cells, and those that mark or end the withdrawals of earlier releases."""
+    if not found.revisions.any():
+        return steps
+    steps = steps + await _marks(engine, version, steps, found, claims)
+    return steps + await old_reverts.ending(engine, version, steps, claims, _read_unended)
+
+
+async def _marks(
+    engine: Engine, version: Version, steps: list[Step], found: Found, claims: Claims
+) -> list[Step]:
     is_revised = found.revisions != 0
     if not (is_revised.any() and await goes_back_to(engine, version, LAST_UNMARKED_FORMAT)):
-        return steps
+        return []
     work_bytes = int(np.count_nonzero(is_revised)) * rulings.WORK_BYTES
     unmarked = await offload(work_bytes, timings.unmarked_removals, steps, is_revised)
     yielding = await _yielding(engine, {time for times in unmarked for time in times})
@@ -97,9 +111,7 @@ async def marked(
     for times, at in unmarked.items():
         by_marks.setdefault(tuple(time not in yielding for time in times), []).append(at)
     marks = [Step(np.sort(np.concatenate(at)), [], partial(_mark, each)) for each, at in by_marks.items()]
-    at = np.flatnonzero(is_revised)
-    again = at[await _named_again(engine, version, claims.take(at))]
-    return [*steps, *marks, *([Step(again, [], partial(_withdraw_again, _AGAIN, 0))] if len(again) else [])]
+    return marks + await _noted(engine, version, claims, np.flatnonzero(is_revised))
 
 
 async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
@@ -138,12 +150,26 @@ def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
     return Cell(cell.puts, removals, cell.past)
 
 
-async def _named_again(engine: Engine, version: Version, claims: Claims) -> I64:
-    matches = (await lookup.probe_past(engine, version, claims)).spread()
+async def _noted(engine: Engine, version: Version, claims: Claims, at: I64) -> list[Step]:
+    """Each note that a version has had is a withdrawal of its own, which is named after its object."""
+    matches = (await lookup.probe_past(engine, version, claims.take(at))).spread()
     numbers = distinct(matches.numbers())
-    had = await old_notes(engine, numbers, await version.states(numbers))
-    standing = list(set(had) - set(map(int, await TAKEN_BACK.on(version))))
-    return distinct(matches.queries[np.isin(matches.numbers(), standing)])
+    if not (had := await old_notes(engine, numbers, await version.states(numbers))):
+        return []
+    entries, groups = await engine.segments.entries(had), dict(grouped(matches.numbers()))
+    taken_back, steps, standing = set(map(int, await TAKEN_BACK.on(version))), [], []
+    for number, time in zip(had, (await engine.times.of(np.array(had))).tolist(), strict=True):
+        cells = at[distinct(matches.queries[groups[number]])]
+        name = bytes.fromhex(entries[number].object)[-NAME_BYTES:]
+        inputs = Input("name", pa.repeat(name, len(cells))), Input("time", pa.repeat(time, len(cells)))
+        steps.append(Step(cells, inputs, partial(_with_note, number in taken_back)))
+        standing += [cells] * (number not in taken_back)
+    return [*steps, Step(joined(standing), [], partial(_withdraw_again, _AGAIN, 0))]
+
+
+def _with_note(is_taken_back: bool, cell: Cell, namer: Namer, name: bytes, time: int) -> Cell:
+    cell = _withdraw_again(name, time, cell, namer)
+    return Cell(cell.puts, cell.removals, cell.past | {name}) if is_taken_back else cell
 
 
 async def old_notes(engine: Engine, numbers: I64, states: I64) -> list[int]:

@@ -132,6 +132,8 @@ class Draft:
         self._restores_freely = False
         self.revises_rows = self.spoils_plans = self.changes_values = False
         self.rests_on_all_values = self.rests_on_all_rows = False
+        self.rests_on_history = False
+        """Whether it matters by which routes the branch has its withdrawals. It then lands only on this very head."""
         self.rests_on_gaps: set[str] = set()
         """The keys that must stay absent from cells which it does not change."""
         self.detached: Detached | None = None
@@ -396,6 +398,7 @@ class Draft:
                 self.order.guards(self.written),
                 touches,
                 self.restores_bases,
+                self.rests_on_history,
             )
             try:
                 commit = await propose(self.attempt, self.branch, self.fence, plan, source, *about)
@@ -556,6 +559,7 @@ async def propose(
     guards: Mapping[str, int] = {},
     touches: tuple[str, ...] = (),
     restores_bases: bool = False,
+    rests_on_history: bool = False,
 ) -> Commit:
     """Hand a plan, which the caller's permit allows, to the branch's queue."""
     intent = attempt.intent
@@ -580,6 +584,7 @@ async def propose(
         detached=detached,
         reverted=reverted,
         restores_bases=restores_bases,
+        rests_on_history=rests_on_history,
         token=intent.permit.token,
         source_name=source.name if source else "",
         source=source.commit if source else None,

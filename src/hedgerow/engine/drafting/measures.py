@@ -4,6 +4,8 @@ A measure that landed with its row is part of that row's audio, and nobody's wor
 payload, by taking the row, and whoever brings that audio again brings its measure.
 """
 
+import re
+
 import numpy as np
 import pyarrow as pa
 
@@ -24,7 +26,10 @@ from hedgerow.format.claims import (
     distinct,
     grouped,
 )
-from hedgerow.format.segment import MAX_ROWS
+from hedgerow.format.segment import MAX_ROWS, Header
+
+_LAST_ATTACHING_FORMAT = 4
+_DRAWN = re.compile("([0-9a-f]{16})[0-9a-f]{16}")
 
 
 async def join(draft: Draft, measured: Intake, policy: Policy) -> None:
@@ -65,16 +70,24 @@ async def stay(engine: Engine, producer: str, key: str, stored: I64) -> Mask:
 
 
 async def _came_with_rows(engine: Engine, origins: I64) -> Mask:
-    """Whether the operation that stored each of these values also stored its row."""
+    """Whether the import that stored each of these values also stored its row."""
     segments, found = engine.segments, np.zeros(len(origins), bool)
     groups = {number: at for number, at in grouped(origins >> POSITION_BITS) if number}
     for number, segment in (await segments.entries(list(groups))).items():
-        at, op_id = groups[number], (await segments.header(segment)).op_id
+        at, header = groups[number], await segments.header(segment)
         anchors = claimed_addresses(IMPORTER, await segments.claims(segment))[origins[at] & POSITION_MASK]
         of_rows = await segments.entries(distinct(anchors >> POSITION_BITS).tolist())
         headers = zip(of_rows, await segments.headers(of_rows.values()), strict=True)
-        found[at] = np.isin(anchors >> POSITION_BITS, [n for n, each in headers if each.op_id == op_id])
+        found[at] = np.isin(
+            anchors >> POSITION_BITS, [n for n, each in headers if _is_one_import(each, header)]
+        )
     return found
+
+
+def _is_one_import(of_rows: Header, of_values: Header) -> bool:
+    """Format 4's importer attached them in a commit of their own. The op ids that one process draws begin alike."""
+    drawn = _DRAWN.fullmatch(of_values.op_id) if of_values.version <= _LAST_ATTACHING_FORMAT else None
+    return of_rows.op_id.startswith(drawn[1]) if drawn else of_rows.op_id == of_values.op_id
 
 
 def _flags(column: pa.Array) -> np.ndarray:

@@ -1,5 +1,7 @@
 """Withdrawals that take no row, since it was gone already. Reverts and merges heed them as they do the others."""
 
+from collections.abc import AsyncIterator, Iterable
+
 import numpy as np
 import pyarrow as pa
 
@@ -40,6 +42,7 @@ async def held_apart(
         return at[:0]
     brought = await ask_times(RowCells(draft.engine, claims), questions.withdrawals_beyond, after, before, at)
     head = draft.attempt.branch(draft.branch)[0].head
+    draft.rests_on_history |= bool(brought)
     return joined(
         brought[time] for time in await routes.held_apart(draft.attempt, head, commit, brought, commit)
     )
@@ -92,32 +95,35 @@ async def revert(
     return now.rows[shown], old.revisions[shown]
 
 
-async def revert_old_notes(draft: Draft, before: Version, after: Version) -> None:
-    """Format 4 noted such withdrawals beside their cells, and a revert turns its notes off or on."""
-    notes = await _old_notes(draft.engine, after, await after.beyond(before))
-    was_off, is_off = await TAKEN_BACK.on(before), await TAKEN_BACK.on(after)
-    for name in sorted({*map(str, notes)} | (was_off ^ is_off)):
-        is_on = name in was_off or int(name) in notes
-        draft.supersede(only_if=await TAKEN_BACK.turn(draft.target, name, is_on, draft.notes))
+async def unrevised(engine: Engine, before: Version, after: Version) -> AsyncIterator[Claims]:
+    """The ids that a commit withdrew or freed only by the notes which format 4 kept beside their cells."""
+    turned = await TAKEN_BACK.on(before) ^ await TAKEN_BACK.on(after)
+    notes = {*await _old_notes(engine, after, await after.beyond(before)), *map(int, turned)}
+    async for claims in _named_by(engine, notes, []):
+        cells, every = RowCells(engine, claims), np.arange(len(claims.keys))
+        yield claims.take(await cells.revisions(before, every) == await cells.revisions(after, every))
 
 
 async def merge_unrevised(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
-    """Rule on the ids that the source renews or its old notes name, unless the merge brings their revisions."""
+    """Rule on the ids that are renewed or that the source's old notes name, unless the merge brings their revisions."""
     engine = draft.engine
-    if not ((notes := await _old_notes(engine, source, difference)) or draft.renewed[1]):
-        return
-    entries = await engine.segments.entries(notes)
-    named = Claims.of_all(
-        draft.renewed[1] + [await engine.segments.claims(each) for each in entries.values()]
-    )
-    _, firsts = np.unique(np.stack([named.keys, named.details]), axis=1, return_index=True)
-    for start in range(0, len(firsts), MAX_ROWS):
-        claims = named.take(firsts[start : start + MAX_ROWS])
+    notes = await _old_notes(engine, source, difference)
+    async for claims in _named_by(engine, notes, [*draft.renewed[0], *draft.renewed[1]]):
         matches = await lookup.probe_live(engine, claims, source, draft.target)
         theirs = await lookup.find(source, matches, len(claims.keys))
         is_old = await draft.target.states(theirs.revisions >> POSITION_BITS) & SEEN != 0
         at = np.flatnonzero(is_old & (theirs.rows == 0) & (theirs.revisions != 0))
         await rows.join(draft, rows.Offer(claims, theirs, source=source), policy, matches, at)
+
+
+async def _named_by(engine: Engine, notes: Iterable[int], more: list[Claims]) -> AsyncIterator[Claims]:
+    """Each id once, in parts that fit a segment."""
+    entries = await engine.segments.entries(numbers) if (numbers := sorted(notes)) else {}
+    if parts := more + [await engine.segments.claims(each) for each in entries.values()]:
+        named = Claims.of_all(parts)
+        _, firsts = np.unique(np.stack([named.keys, named.details]), axis=1, return_index=True)
+        for start in range(0, len(firsts), MAX_ROWS):
+            yield named.take(firsts[start : start + MAX_ROWS])
 
 
 async def _old_notes(engine: Engine, version: Version, difference: Difference) -> list[int]:

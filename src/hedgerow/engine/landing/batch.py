@@ -74,6 +74,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """Keys that get a new revision as it lands."""
     restores_bases: bool = False
     """Whether it reverts to computed values. Only the reverted commit may have what they were computed from."""
+    rests_on_history: bool = False
+    """Whether it is right only on the head that its planner read. Even a merge that changes no cell adds a route."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -196,6 +198,8 @@ async def _chain(
     has_new_root = False
     for p in proposals:
         if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
+            continue
+        if p.rests_on_history and parent_id != p.ref.head:
             continue
         if ref.protected and not p.ref.protected:
             continue  # Its permit has yet to rule on that.

@@ -36,6 +36,7 @@ class _Reservation:
         highest = self._rests_on_all_up_to
         return (
             change.removes
+            or self.proposal.rests_on_history
             or bool(change.notes or change.prepared)
             or (highest > 0 and any(number <= highest for number in chain(change.states, change.shadows)))
             or (change.changes_values and self.proposal.plan.premises.attaches is not None)

@@ -6,6 +6,7 @@ That revert spoke for the branch that was merged, and not for whoever has the wi
 
 import numpy as np
 
+from hedgerow.engine.cells import withdrawals
 from hedgerow.engine.drafting.cell_sets import RowCells, ask, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
@@ -39,8 +40,13 @@ async def _ended(
     side = await engine.commits.version(side_id)
     written = [each for each in revert.written.values() if each.producer == ROW_PRODUCER]
     had = undone.revisions[await side.states(undone.revisions) & (SEEN | LIVE) != 0]
+    noted = await withdrawals.old_notes(engine, had, await side.states(had))
+    written += (
+        await engine.segments.entries(noted)
+    ).values()  # An earlier release's revert stored none of these.
     if not (written and len(had)):
         return found
+    draft.rests_on_history |= side_id != draft.source_id
     apart = None
     if await descent.descends(engine, side_id, undone.merge) or (
         side_id != draft.source_id

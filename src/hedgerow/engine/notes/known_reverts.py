@@ -22,7 +22,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, distinct
 from hedgerow.format.notes import REVERTS
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
-from hedgerow.format.segment import CELL, Segment
+from hedgerow.format.segment import AGAIN_PRODUCER, CELL, Segment
 from hedgerow.format.states import CONTESTED, LIVE, ROWS, SEEN
 from hedgerow.util.tasks import map_eagerly, offload
 
@@ -40,7 +40,7 @@ class Undone(NamedTuple):
     overlays: dict[int, Segment]
     """The segments of revisions that it brought. Only those can have undone other work."""
     revisions: I64
-    """The segments of rows' revisions that it brought, or took for seen."""
+    """The segments of rows' revisions, and format 4's notes of withdrawals, that it brought or took for seen."""
 
 
 @dataclass(frozen=True)
@@ -133,7 +133,9 @@ async def _undone(engine: Engine, entry: str, merge: StoredCommit) -> Undone:
         entries = await engine.log.get(numbers[may_revise].tolist())
         live = {number: each for number, each in entries.items() if is_live[number]}
         await engine.segments.headers(live.values())
-        revisions = [number for number, each in entries.items() if each.producer == ROW_PRODUCER]
+        revisions = [
+            number for number, each in entries.items() if each.producer in (ROW_PRODUCER, AGAIN_PRODUCER)
+        ]
         overlays = [
             number
             for number, each in live.items()

@@ -1,6 +1,6 @@
 """Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from itertools import combinations, starmap
 from typing import Literal
 
@@ -35,7 +35,7 @@ from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.rulings import are_equal
 from hedgerow.engine.undoing import whole_commits
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
@@ -153,7 +153,6 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     draft.reverted = commit_id
     await reverted.note_revert(draft, commit_id, undone, before, after)
     await old_undos.note_revert(draft, before, after)
-    await withdrawing.revert_old_notes(draft, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 
@@ -177,8 +176,7 @@ class _Revert:
             addresses = np.concatenate([np.zeros(0, np.int64), *found])
             for start in range(0, len(addresses), MAX_ROWS):
                 restored.append(await self._revert_rows(addresses[start : start + MAX_ROWS], is_new))
-        for _, segment, at in (each for each in came if each[1].producer == ROW_PRODUCER):
-            claims = (await self._engine.segments.claims(segment)).take(at)
+        async for claims in self._revised(came):
             shown, revisions = await withdrawing.revert(draft, self._commit, claims, before, after)
             self._refuse_rows(shown, shown, revisions, "changed")
         await moves.carry(draft)
@@ -192,6 +190,12 @@ class _Revert:
         extensions.of_revert(draft, before)
         if not (draft.conflicts.total or draft.clashes):
             await self._revert_types()
+
+    async def _revised(self, came: list[tuple[int, Segment, Mask]]) -> AsyncIterator[Claims]:
+        for _, segment, at in (each for each in came if each[1].producer == ROW_PRODUCER):
+            yield (await self._engine.segments.claims(segment)).take(at)
+        async for claims in withdrawing.unrevised(self._engine, self._before, self._after):
+            yield claims
 
     async def _revert_types(self) -> None:
         """A column that still has the type that the commit gave it gets the earlier one, as far as its values allow."""
