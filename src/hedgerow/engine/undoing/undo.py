@@ -1,6 +1,6 @@
 """Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from itertools import combinations, starmap
 from typing import Literal
 
@@ -60,9 +60,17 @@ async def remove(attempt: Attempt, branch: str, intake: Intake, withdraws: bool 
 
 
 async def detach(
-    attempt: Attempt, branch: str, producer: str, names: Sequence[str] | None, intake: Intake | None
+    attempt: Attempt,
+    branch: str,
+    producer: str,
+    names: Sequence[str] | None,
+    intake: Intake | None,
+    payloads: Mapping[str, bytes | None] | None = None,
 ) -> Commit:
-    """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show."""
+    """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show.
+
+    With `payloads`, an id loses only those of the payload that has this name.
+    """
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
     if not (known := draft.target.keys_by_producer().get(producer)):
         raise NotFound(f"no sample has a key of the producer {producer!r}")
@@ -70,7 +78,7 @@ async def detach(
         raise NotFound(f"there is no column {key_column(producer, key)!r}")
     wanted = known if names is None else sorted(set(names))
     if intake:
-        addresses = await _anchors_of(draft, intake)
+        addresses = await _anchors_of(draft, intake, payloads)
     else:
         addresses = await _anchors_with(draft, producer, wanted)
     draft.rests_on_all_values = not intake or names is None
@@ -96,11 +104,19 @@ async def detach(
     return await draft.land(f"the detach from {branch!r}")
 
 
-async def _anchors_of(draft: Draft, intake: Intake) -> I64:
-    """Those of every payload that these ids have or had, in order."""
+async def _anchors_of(draft: Draft, intake: Intake, payloads: Mapping[str, bytes | None] | None) -> I64:
+    """Those of every payload that these ids have or had, or of the named ones, in order."""
     matches = await lookup.probe(draft.engine, draft.target, intake.claims)
     found = await lookup.find(draft.target, matches, len(intake.table))
     lookup.require(intake.table["id"], found.rows | found.revisions)
+    if payloads:
+        pairs = zip(
+            intake.table["id"].to_pylist(),
+            await row_revisions.anchors_of(draft.engine.segments, found),
+            strict=True,
+        )
+        named = (each.get(payloads.get(id) or b"") for id, each in pairs)
+        return np.sort(np.fromiter(filter(None, named), np.int64))
     revised = await row_revisions.anchors_of(
         draft.engine.segments, found.take(np.flatnonzero(found.revisions))
     )
