@@ -46,7 +46,8 @@ def story():
     slowly += ["-e", "inject=fsync,fdatasync:delay_exit=300000"]
     with subprocess.Popen([*slowly, "hedgerow", "gc", "--store", "./store"]) as collection:
         while collection.poll() is None:
-            assert not store.backup(name := next(names)).lost
+            copied = store.backup(name := next(names))
+            assert not copied.lost
             try:
                 hedgerow.connect(name, timeout=1).check()
             except hedgerow.Unavailable:
