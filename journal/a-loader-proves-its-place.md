@@ -4,7 +4,7 @@
 A model that tested it found six bugs from these, after two rounds of patches.
 
 **The rule.** Inside an epoch there are three proofs: a plain loader that began at the checkpoint's place, a loader's own state, or a `seek` of every dataset. Anything else is refused.
-The last two are the program's word. A wrapper's `done` cannot be checked, but the guide has always offered it.
+The last two were at first taken on the program's word: see the last section.
 
 ## How a worker learns of each pass
 
@@ -26,3 +26,27 @@ The last two are the program's word. A wrapper's `done` cannot be checked, but t
 Only the chosen ones were built. The seeded test of 72 programs then found one more bug: a loader's state from an epoch's last step emptied the next epoch.
 
 **A wrong guess.** A `map` over a loader seemed to lose a batch through this change. That is Lightning's doing: with no length it reads one batch ahead, and drops it when it begins the iterator again.
+
+## The program's word is no proof
+
+A second tester then got wrong rows from a state, and from a `seek`, in [four ways](bugs/composed_loaders_resume_wrongly.md). So the rule became: **a checkpoint marks what the datasets had given for the last trained batch, and a resume is held against that mark.**
+A loader with a state is put back to just before that batch, and must give it again. In any other, each dataset must begin where it had been read to.
+
+| option | result |
+| --- | --- |
+| Read the next batch at each save, and compare it on resuming | Not built. A wrapper that counts its own `done` would save one too many. |
+| Read the epoch again from its start | Not built. Always right, but it decodes up to an epoch of audio before the first step. |
+| Hash each batch | Not built. Random augmentation would refuse every resume. |
+| Count what the datasets give for each batch (chosen) | A worker's count travels with its batch, so reading ahead in PyTorch or Lightning does not count. |
+
+Counts alone still accepted a shuffle buffer, and a `seek` one too far under a thread that reads ahead: 7 wrong resumes of 16. Following a column of ids into the batches left none of those wrong.
+
+Three guesses were wrong:
+
+- That lookups which repeat those of the epoch's first batch show a wrapper starting again. Random noise from 16 rows was refused in 2 resumes of 16. Only a walk upwards from row 0 counts now.
+- That a repeated batch can be known by the sum of the workers' counts. Only one worker has answered by then, and the next batch matched instead.
+- That a state from before an epoch's first batch is that epoch's. A lazy sampler still has the last one's end, so that pass may be begun twice.
+
+**What no count can show.** A wrapper that reads ahead and drops its rows' ids is held only between what it had trained on and what it had read. Only the first rank has a mark.
+
+**Cost.** A plain loader of one dataset is not marked. Any other pays for a tally at each item, and one with a state for `state_dict` and a pickle at each step. A resume from a state makes one batch more.

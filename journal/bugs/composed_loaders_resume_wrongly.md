@@ -4,7 +4,9 @@
 
 **The promise.** A resumed run goes on at the next batch or is refused, and the guide's recipes resume.
 
-**Open:** 4 and 7 to 10.
+**Fix** of 4 and 7 to 10. [A resume is held against a mark](../a-loader-proves-its-place.md#the-programs-word-is-no-proof) of what the datasets gave for the last trained batch, and the state is that from just before it.
+Samplers learn their epoch before the pass begins, the checkpoint names the loader's parts in order, and only rows that a loader's sampler asked for need a state.
+The mark also refuses a wrapper's stale `seek` under a limit, a later part of a chain that was moved, and a cycle that would end the epoch.
 
 **Fix** of the rest. A worker's own `seek` is not held against the brief (1). A part that the loader still holds is not missing (2). An explicit `seek` to 0 counts beside another dataset's place (3).
 The state is kept under a limit (5). Only the first rank compares identities (6).
@@ -24,4 +26,4 @@ The state is kept under a limit (5). Only the first rank compares identities (6)
 
 **Script.** `scripts/composed_loaders_resume_wrongly.py` shows 1, 2, 3, 7 and 9.
 
-**Tests.** `tests/pytorch/test_composed_loaders.py` has all ten, with stand-ins for torchdata, workers and ranks.
+**Tests.** `tests/pytorch/test_composed_loaders.py` has all ten, with stand-ins for torchdata, workers and ranks. `test_proofs_of_place.py` has others of each kind.

@@ -21,9 +21,6 @@ from hedgerow.torch.callers import caller
 from hedgerow.torch.lines import Brief, Line
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-WHY = "journal/bugs/composed_loaders_resume_wrongly.md"
-is_wrong = pytest.mark.xfail(strict=True, raises=AssertionError, reason=WHY)
-is_refused = pytest.mark.xfail(strict=True, raises=hedgerow.InvalidInput, reason=WHY)
 
 
 @pytest.fixture(scope="module")
@@ -90,7 +87,6 @@ def test_a_short_loader_resumes_at_the_start_of_its_cycle(pin, path):
     assert_resumes(make, path, 4)
 
 
-@is_refused
 def test_a_wrapper_may_look_rows_up(pin, path):
     noise = MapDataset(pin, ["n"])
 
@@ -124,7 +120,6 @@ def test_a_state_that_spans_limited_epochs_is_kept(pin, path):
     assert_resumes(lambda *_: Endless(MapDataset(pin, ["n"]), 2), path, 4, limit_train_batches=4)
 
 
-@is_wrong
 def test_a_state_does_not_count_the_batch_that_was_read_ahead(pin, path):
     def make(*_):
         return StatefulLoader(Wrapper(Batches(pin, ["n"], max_duration=2)), None)
@@ -133,7 +128,6 @@ def test_a_state_does_not_count_the_batch_that_was_read_ahead(pin, path):
         assert_resumes(make, path, 3)
 
 
-@is_wrong
 def test_a_state_is_restored_in_its_samplers_epoch(pin, path):
     class Eager(StatefulLoader):
         """Like torchdata's, it asks its sampler as a resumed pass is made."""
@@ -150,7 +144,6 @@ def test_a_state_is_restored_in_its_samplers_epoch(pin, path):
         assert_resumes(make, path, 11)
 
 
-@is_wrong
 def test_parts_in_another_order_are_other_batches(pin, path):
     def joining(*filters):
         return lambda *_: StatefulLoader(ConcatDataset(MapDataset(pin, ["n"], where=it) for it in filters), 2)
@@ -161,7 +154,6 @@ def test_parts_in_another_order_are_other_batches(pin, path):
         assert sorted(row for _, rows in seen[:8] for row in rows) == list(range(ROWS))
 
 
-@is_wrong
 def test_a_wrong_seek_proves_no_place(pin, path):
     def make(epoch, steps):
         return DataLoader(Wrapper(moved(pin, epoch, min(steps, 1), batch_size=2)), None)

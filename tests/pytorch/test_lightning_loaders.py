@@ -237,6 +237,7 @@ def as_of_0_7(path):
     checkpoint = torch.load(path)
     saved = checkpoint["hedgerow"]
     del saved["datasets"], saved["began"]["identity"], saved["began"]["rank"], saved["began"]["is_moved"]
+    del saved["parts"], saved["mark"], saved["states"], saved["began"]["end"]
     return checkpoint, saved
 
 

@@ -11,11 +11,12 @@ import torch.utils.data
 from hedgerow.client.snapshot import Snapshot, whole_number
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where, frozen, parse
-from hedgerow.torch.callers import LEAVE_OUT, Caller
+from hedgerow.torch.callers import LEAVE_OUT, Caller, sampled_indexes
 from hedgerow.torch.items import as_columns, as_rows
-from hedgerow.torch.passes import Resumable, checksum
-from hedgerow.torch.positions import Pass
-from hedgerow.torch.workers import Briefed, may_feed_a_trainer
+from hedgerow.torch.passes import Resumable
+from hedgerow.torch.positions import Pass, checksum
+from hedgerow.torch.tallies import Read
+from hedgerow.torch.workers import Briefed, may_feed_a_trainer, tally
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
 
@@ -132,6 +133,9 @@ class IterableDataset(_Filtered, Resumable):
         )
         return self._noting(map(self._transform, items) if self._transform else items, (ranks, workers))
 
+    def _end(self, caller: Caller, epoch: int, start: int) -> int:
+        return sum(self._items(self._divide(caller)[2]))
+
     def _sequence(self) -> object:
         return self._count, self._shuffle, self._batch_size, self._buffer_rows and int(self._buffer_rows)
 
@@ -218,6 +222,9 @@ class MapDataset(_Filtered, Briefed, torch.utils.data.Dataset):  # type: ignore[
     def __len__(self) -> int:
         return self._count
 
+    def _name(self) -> int:
+        return self._rows
+
     def __getitem__(self, index: int) -> Any:
         return self.__getitems__([index])[0]
 
@@ -225,9 +232,12 @@ class MapDataset(_Filtered, Briefed, torch.utils.data.Dataset):  # type: ignore[
         for index in indexes:
             if not -self._count <= index < self._count:
                 raise IndexError(f"there is no row {index} among {self._count}")
-        if may_feed_a_trainer() and (brief := self._brief()).position:
-            self._note(brief, Pass(brief.position.epoch, 0, brief.caller.ranks, 0, False, 0, 0, self._rows))
         positions = [int(index) % self._count for index in indexes]
+        if may_feed_a_trainer() and (brief := self._brief()).position:
+            sampled = 0 if (given := sampled_indexes()) is None else checksum(given)
+            began = Pass(brief.position.epoch, 0, brief.caller.ranks, 0, False, 0, 0, self._rows)
+            self._note(brief, began._replace(is_moved=not sampled))
+            tally().read(Read(self._rows, positions, sampled))
         rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
         return list(map(self._transform, rows)) if self._transform else rows
 

@@ -9,6 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from inspect import signature
 from types import FunctionType, ModuleType
 from typing import Any
@@ -20,6 +21,7 @@ from torch.utils.data import DataLoader
 from hedgerow.torch.callers import methods
 from hedgerow.torch.lines import Line
 from hedgerow.torch.positions import Pass, Position
+from hedgerow.torch.tallies import Tally
 
 _LIGHTNING = "lightning.pytorch.", "pytorch_lightning."
 _LOOPS = tuple(f"{package}loops." for package in _LIGHTNING)
@@ -35,6 +37,14 @@ class Ours:
         """Whether a number of its items is a place that it can go to."""
         return False
 
+    def _name(self) -> int:
+        """A checksum of all that decides its items, beside the epoch."""
+        raise NotImplementedError
+
+    def _next_start(self) -> int | None:
+        """An indexed dataset has none."""
+        return None
+
 
 class Feed:
     def __init__(self, trainer: Any, position: Position) -> None:
@@ -46,6 +56,28 @@ class Feed:
         """Those of them that began in `train_dataloader`, perhaps only for a look."""
         self._passes: dict[int, Pass] = {}
         self._noted_for: object = None
+        self.tally = Tally()
+        self.has_read = False
+        """Whether the loader is known to read a dataset of ours, in this run or the checkpoint's."""
+
+    def all_steps(self) -> int:
+        return int(self.trainer.fit_loop.epoch_loop.batch_progress.total.processed)
+
+    def is_fetching(self) -> bool:
+        return any(owner is self._fetcher for owner, _ in methods(_LOOPS))
+
+    def takes_an_iterator(self) -> bool:
+        return "dataloader_iter" in signature(self.trainer.lightning_module.training_step).parameters
+
+    def reads_ahead(self) -> bool:
+        """Lightning does so to find the last batch of a loader with no length."""
+        return self._fetcher.length is None and not self.takes_an_iterator()
+
+    def length(self) -> int | None:
+        """That of the only loader, whatever the trainer's limit."""
+        with suppress(TypeError, NotImplementedError):
+            return len(self.loaders[0]) if len(self.loaders) == 1 else None
+        return None
 
     @property
     def _fetcher(self) -> Any:
@@ -58,7 +90,7 @@ class Feed:
     def position_of(self, reader: object) -> Position | None:
         """For a dataset or a loader with workers, as it begins a pass."""
         if threading.get_ident() == self._thread:
-            is_fed = any(owner is self._fetcher for owner, _ in methods(_LOOPS))
+            is_fed = self.is_fetching()
         else:
             is_fed = self.trainer.training and any(each is reader for each in self._held())
         if is_fed and (direct := self.direct()) is not None:
@@ -73,7 +105,7 @@ class Feed:
 
     def direct(self) -> Ours | None:
         """The dataset whose items are the steps, if there is one."""
-        if "dataloader_iter" in signature(self.trainer.lightning_module.training_step).parameters:
+        if self.takes_an_iterator():
             return None
         loader = self.trainer.train_dataloader
         is_plain = type(loader) is DataLoader or (
@@ -85,9 +117,10 @@ class Feed:
     def holds_a_dataset(self) -> bool:
         return any(issubclass(type(each), Ours) for each in self._held())
 
-    def held_rows(self) -> set[int]:
-        """The identities of the indexed datasets that the loader holds, whether it has read them or not."""
-        return {getattr(each, "_rows", 0) for each in self._held() if issubclass(type(each), Ours)}
+    def parts(self) -> list[tuple[int, int | None]]:
+        """The name and next start of each dataset that the loader holds, read or not, in the loader's own order."""
+        found = {path: each for path, each in self._paths() if issubclass(type(each), Ours)}
+        return [(found[path]._name(), found[path]._next_start()) for path in sorted(found)]
 
     def note(self, dataset: Ours, began: Pass) -> None:
         if self._noted_for is not self._fetcher:
@@ -118,16 +151,21 @@ class Feed:
             self._fetcher.done = True
 
     def _held(self) -> Iterator[object]:
+        return (each for _, each in self._paths())
+
+    def _paths(self) -> Iterator[tuple[tuple[int, ...], Any]]:
         """What the training loader refers to, nearest first, short of the model and the like, which hold anything."""
-        queue = deque([self.trainer.train_dataloader])
+        queue: deque[tuple[tuple[int, ...], Any]] = deque([((), self.trainer.train_dataloader)])
         seen: dict[int, object] = {}
         while queue and len(seen) < _MOST_HELD:
-            if id(each := queue.popleft()) in seen or _holds_anything(type(each)):
+            path, each = queue.popleft()
+            if id(each) in seen or _holds_anything(type(each)):
                 continue
             seen[id(each)] = each
-            yield each
+            yield path, each
             members = (each.__closure__ or ()) if type(each) is FunctionType else gc.get_referents(each)
-            queue.extend(filter(gc.is_tracked, members[:_MOST_MEMBERS]))
+            tracked = filter(gc.is_tracked, members[:_MOST_MEMBERS])
+            queue.extend(((*path, at), member) for at, member in enumerate(tracked))
 
 
 def _holds_anything(kind: type) -> bool:

@@ -13,6 +13,8 @@ from typing import Any
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
 from hedgerow.torch.feeds import Feed, feeds, is_torchdatas
+from hedgerow.torch.ledgers import Ledger
+from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Pass, Position
 from hedgerow.torch.resumes import Epoch
 
@@ -35,6 +37,9 @@ class _Fit:
         self.trainer = trainer
         self.latest: Epoch | None = None
         self.feed = Feed(trainer, Position(0, _NEVER))
+        self.ledger = Ledger(self.feed)
+        self._mark: Mark | None = None
+        """The checkpoint's, on the rank that it is from."""
         self._entered = math.inf
         """Lightning's number for the epoch that it last trained in, or went back into."""
         self._taken = math.inf
@@ -52,7 +57,10 @@ class _Fit:
         self._awaited: dict[int, int] = {}
         """The checkpoint's datasets that have yet to prove their place, since a wrapper has not begun them."""
         resumed = self.latest.at(step) if step and self.latest and self.latest.began.is_direct else None
-        self.feed.position = Position(epoch, self.feed.position.outdated, True, resumed)
+        self.feed.position = Position(
+            epoch, self.feed.position.outdated, True, resumed, is_resuming=self._is_loaded
+        )
+        self.ledger.is_inside, self.ledger.sampler_epoch = step > 0, 0
 
     def load(self, checkpoint: dict[str, Any]) -> None:
         """Lightning goes on with its count of steps if the epoch had not ended, or if it has `max_steps`."""
@@ -70,20 +78,25 @@ class _Fit:
         is_at_a_steps_end = total["ready"] == total["started"] == total["processed"] > total["completed"]
         is_spent = goes_on and is_last and not is_at_a_steps_end
         step = steps["processed"] if goes_on and not is_last else 0
-        epoch = epochs["processed"] + (is_open and is_last) - is_spent
+        epoch = own_epoch = epochs["processed"] + (is_open and is_last) - is_spent
         self._is_restored = _STATE in checkpoint["loops"]["fit_loop"].get("state_dict", ())
         if saved:
-            self.latest = Epoch.saved(saved)
+            self.latest, self.feed.has_read = Epoch.saved(saved), True
+            if "mark" in saved and saved["mark"]["number"] and not self.latest.began.is_direct:
+                self.ledger.load(saved)
+                self._mark = self.ledger.mark if self.trainer.is_global_zero else None
             epoch = self.latest.began.epoch
             if not (step or is_spent):
                 epoch = saved["next_epoch"] or epoch + (steps["processed"] > 0)
         self._is_loaded = True
         self._begin_epoch(max(epoch, 0), step, is_spent, steps["processed"] if goes_on else 0)
+        self.ledger.sampler_epoch = max(own_epoch, 0)
 
     def start(self) -> None:
         self._enter()
-        self._taken = self._all_steps()
+        self._taken = self.feed.all_steps()
         self._is_restored &= all(hasattr(loader, "load_state_dict") for loader in self.feed.loaders)
+        self.ledger.start()
         if self._is_spent and not self._is_restored and (self.latest or self.feed.holds_a_dataset()):
             self.feed.empty()  # Lightning has gone back into a finished epoch, and takes a batch if there is one.
 
@@ -94,11 +107,8 @@ class _Fit:
         limit = self.trainer.limit_train_batches
         return isinstance(limit, int) or bool(limit < 1)
 
-    def _all_steps(self) -> int:
-        return int(self.trainer.fit_loop.epoch_loop.batch_progress.total.processed)
-
     def save(self, checkpoint: dict[str, Any]) -> None:
-        if self.feed in feeds and not self._stepped_at and self._all_steps() > self._taken:
+        if self.feed in feeds and not self._stepped_at and self.feed.all_steps() > self._taken:
             self.step(self.trainer.fit_loop.batch_idx)  # Its batch was None, and no hook of ours has run yet.
         self._name_datasets()
         latest, loader = self.latest, self.trainer.train_dataloader
@@ -119,6 +129,7 @@ class _Fit:
                 "began": latest.began._asdict(),
                 "next_epoch": self._epoch if is_between else None,
                 "is_counted": has_ended and not is_cut,
+                **self.ledger.saved(),
             }
             _recount(epochs, steps, is_between)
 
@@ -141,6 +152,12 @@ class _Fit:
             for began in self.feed.passes():
                 if began.identity in self._awaited:
                     resumes.require_moved(began, self._awaited.pop(began.identity), self._step)
+                    self._require_continued([began])
+
+    def _require_continued(self, passes: list[Pass]) -> None:
+        if self._mark:
+            for began in passes:
+                resumes.require_continued(self._mark, began, self.feed.length())
 
     def _first_step(self, step: int) -> None:
         self._enter()
@@ -148,16 +165,18 @@ class _Fit:
             if any(each.stride and each.epoch < self._epoch for each in passes) and self._is_loaded:
                 raise InvalidInput(_TOO_EARLY)
             passes = [each if each.stride else each._replace(epoch=self._epoch) for each in passes]
-            now = Epoch.of(step, self.trainer.num_training_batches, passes)
+            now = Epoch.of(step, self.trainer.num_training_batches, passes, self.ledger.parts)
             if self._is_loaded:
                 self._check(self.latest, now, passes)
             self.latest = now._replace(datasets=self._awaited | now.datasets)
+            self.feed.has_read = True
         elif self.feed.direct() is not None and (self._epoch or self._step):
             raise InvalidInput(_NOT_BRIEFED)
         elif self._step and not self._is_restored and self.feed.holds_a_dataset():
             raise InvalidInput(resumes.UNSEEN)
         self._stepped_at, self._is_loaded = time.monotonic_ns(), False
-        self.feed.position = Position(*self.feed.position[:2])
+        self.feed.position = Position(*self.feed.position[:2], is_resuming=bool(self._awaited))
+        self.ledger.is_inside, self.ledger.sampler_epoch = False, 0
 
     def _check(self, before: Epoch | None, now: Epoch, passes: list[Pass]) -> None:
         if self._is_spent or (now.step and not self._step and math.isfinite(now.steps)):
@@ -172,15 +191,38 @@ class _Fit:
             is_known = began.is_direct or not self._has_a_limit()
             if before and is_known and began.start and began.epoch > before.began.epoch:
                 raise resumes.stale_seek(began, "some")
+            for each in passes:
+                if each.start and self._mark and not self._mark.is_continued_by(each, self.feed.length()):
+                    raise resumes.stale_seek(each, "some")
             return
         if before and not self.trainer.is_global_zero:
-            before = before._replace(datasets={})  # They are the first rank's, and this one may have others.
+            before = before._replace(
+                datasets={}, parts=[]
+            )  # They are the first rank's, and this one may have others.
         if before:
-            resumes.require_same(before, now, self.trainer.is_global_zero, self.feed.held_rows())
-        if not self._is_restored:
-            resumes.require_place(before, now, passes, self._step)
-            named = before.datasets if before else {}
-            self._awaited = {each: named[each] for each in named.keys() - now.datasets.keys()}
+            resumes.require_same(before, now, self.trainer.is_global_zero)
+        if self.ledger.is_replayed:
+            return
+        if self._is_restored:
+            if self.ledger.is_unrestored():
+                raise InvalidInput(_TOO_EARLY)
+            if self.feed.reads_ahead() and now.began.start != self._step * max(now.began.stride, 1):
+                raise InvalidInput(resumes.READ_AHEAD)
+            return
+        resumes.require_place(before, now, passes, self._step)
+        if before and self._mark:
+            resumes.require_unmoved(before, now, self._mark)
+            self._require_continued(passes)
+            if (first := self.ledger.next_mark) and self._mark.is_begun_again_by(first):
+                raise InvalidInput(resumes.WALKS_AGAIN)
+        if (
+            self.ledger.is_empty
+            and (not before or before.began.ranks == now.began.ranks)
+            and self.trainer.is_global_zero
+        ):
+            raise InvalidInput(resumes.NOTHING_LEFT)
+        named = before.datasets if before else {}
+        self._awaited = {each: named[each] for each in named.keys() - now.datasets.keys()}
 
     def end_epoch(self) -> None:
         if self._is_loaded and not (self._stepped_at or self._step or self._is_spent):
@@ -200,8 +242,10 @@ class _Fit:
         if self._stepped_at:
             self.feed.position = self.feed.position._replace(outdated=self._stepped_at)
         self._begin_epoch(max(epoch, self._epoch) + 1)
-        self._taken = self._all_steps()
+        self._taken = self.feed.all_steps()
         self.feed.end_epoch()
+        if not self._has_stopped_inside(self.trainer.fit_loop.epoch_loop.batch_progress.state_dict()):
+            self.ledger.end_epoch()
 
 
 def _counts(checkpoint: dict[str, Any]) -> tuple[dict[str, Any], dict[str, Any]] | None:
@@ -275,6 +319,7 @@ class _Hooks:
     def teardown(self, trainer: Any, module: object, stage: object) -> None:
         if self._own and self._own.feed in feeds:
             feeds.remove(self._own.feed)
+            self._own.ledger.close()
 
     def on_exception(self, trainer: Any, module: object, exception: BaseException) -> None:
         self.teardown(trainer, module, None)

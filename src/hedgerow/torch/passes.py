@@ -1,6 +1,6 @@
 """What the iterable datasets share: where the next pass starts, and who takes part in it."""
 
-import hashlib
+import itertools
 import zlib
 from abc import abstractmethod
 from collections.abc import Iterator
@@ -15,8 +15,12 @@ from hedgerow.torch.callers import Caller
 from hedgerow.torch.cursors import Cursor, Point
 from hedgerow.torch.feeds import feeds
 from hedgerow.torch.lines import Brief
-from hedgerow.torch.positions import Pass, Position
-from hedgerow.torch.workers import Briefed
+from hedgerow.torch.positions import Pass, Position, checksum
+from hedgerow.torch.tallies import Shown, Stream
+from hedgerow.torch.witnesses import shown_by
+from hedgerow.torch.workers import Briefed, tally
+
+_serials = itertools.count(1)
 
 
 class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc]
@@ -24,9 +28,10 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
     """Cached properties. They go to a loader's workers, but into no pickle that may outlive this release."""
     _counts_all_ranks = False
     """Whether a `start` counts the items of all ranks together."""
+    _serial = 0  # as in the pickles of 0.7.0
 
     def __init__(self, shard: tuple[int, int] | None) -> None:
-        self._shard = shard
+        self._shard, self._serial = shard, next(_serials)
         self._cursor = Cursor(Point(), (0, 0))
         self._is_explicit = False
 
@@ -78,28 +83,44 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
         with self._cursor.begin(bool(position and position.is_before_a_step), brief.time) as point:
             epoch, start = point.epoch, point.start
             if position:
-                epoch, start = self._follow(position, point, brief._replace(caller=found))
+                stream = self._follow(position, point, brief._replace(caller=found))
+                epoch, start = stream.epoch, stream.start
             if start and loader.workers > 1 and (loader.batch_size > 1 or not loader.in_order):
                 raise InvalidInput(
                     "to resume, a loader with several workers needs batch_size=None and in_order=True"
                 )
-            return StaysFailed(self._read(found, info.id if info else 0, epoch, start))
+            items = self._read(found, worker := info.id if info else 0, epoch, start)
+            return StaysFailed(
+                _counted(items, stream, worker) if position and not position.is_direct else items
+            )
 
-    def _follow(self, position: Position, point: Point, brief: Brief) -> tuple[int, int]:
-        """The epoch and start of a pass for Lightning's trainer, which is told of them."""
+    def _follow(self, position: Position, point: Point, brief: Brief) -> Stream:
+        """A pass for Lightning's trainer, which is told where it begins."""
         epoch, start = position.place(point, self._is_explicit)
         if position.resumed:
             self._cursor.layout = position.resumed.ranks, position.resumed.workers
         loader = brief.caller.loader
         rank, ranks = map(int, self._shard or brief.caller[:2])
-        stride = loader.batch_size * (ranks if self._counts_all_ranks else 1)
-        sequence = zlib.crc32(repr(self._sequence()).encode())
-        identity = checksum(sequence, self._identity())
+        unit, size = ranks if self._counts_all_ranks else 1, loader.batch_size
+        sequence, name = zlib.crc32(repr(self._sequence()).encode()), self._name()
         began = Pass(
-            epoch, start, ranks, loader.workers, position.is_direct, sequence, stride, identity, rank
+            epoch, start, ranks, loader.workers, position.is_direct, sequence, size * unit, name, rank
         )
-        self._note(brief, began._replace(is_moved=self._is_explicit and point.epoch == epoch))
-        return epoch, start
+        is_moved = self._is_explicit and point.epoch == epoch
+        if position.is_resuming and not position.is_direct and (start or is_moved):
+            began = began._replace(end=self._end(brief.caller, epoch, start))
+        self._note(brief, began._replace(is_moved=is_moved))
+        return Stream(name, rank, self._serial, epoch, start, brief.time, unit, size, loader.workers)
+
+    def _name(self) -> int:
+        return checksum(zlib.crc32(repr(self._sequence()).encode()), self._identity())
+
+    def _next_start(self) -> int:
+        return self._cursor.point.start
+
+    @abstractmethod
+    def _end(self, caller: Caller, epoch: int, start: int) -> int:
+        """The least `start` that leaves this rank nothing."""
 
     @abstractmethod
     def _sequence(self) -> object:
@@ -123,8 +144,12 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
         return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
 
 
-def checksum(*plain: object) -> int:
-    return int.from_bytes(hashlib.blake2b(repr(plain).encode(), digest_size=7).digest(), "big")
+def _counted(items: Iterator[Any], stream: Stream, worker: int) -> Iterator[Any]:
+    for count, item in enumerate(items, 1):
+        (counted := tally()).count(stream, worker, count)
+        if shown := shown_by(item):
+            counted.shown.append(Shown(stream, worker, count, *shown))
+        yield item
 
 
 def _raising(error: Exception) -> Iterator[Any]:

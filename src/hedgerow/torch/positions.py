@@ -1,5 +1,6 @@
 """What a trainer tells a pass of its training loader, and what the pass answers."""
 
+import hashlib
 from typing import NamedTuple
 
 from hedgerow.torch.cursors import Point
@@ -21,7 +22,9 @@ class Pass(NamedTuple):
     """A checksum of all that decides the items, beside the epoch."""
     rank: int = 0
     is_moved: int = False
-    """Whether the program chose this place, which may be the start."""
+    """Whether the program chose this place, which may be the start, or looked these rows up."""
+    end: int = 0
+    """The least `start` that leaves this rank nothing. It is worked out only where a resume needs it."""
 
 
 class Position(NamedTuple):
@@ -36,9 +39,14 @@ class Position(NamedTuple):
     """Where the checkpoint left a direct dataset."""
     is_direct: bool = False
     """Whether its steps are a dataset's own items, or a plain `DataLoader`'s batches of them."""
+    is_resuming: bool = False
 
     def place(self, point: Point, is_explicit: bool) -> tuple[int, int]:
         """The epoch and start of a pass."""
         if point.epoch < self.epoch and (not is_explicit or point.chosen < self.outdated):
             point = Point(self.epoch)
         return (self.resumed if self.resumed and not point.start else point)[:2]
+
+
+def checksum(*plain: object) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(plain).encode(), digest_size=7).digest(), "big")

@@ -1,13 +1,16 @@
 """The rule of a resume: inside an epoch, the training loader proves its place or is refused.
 
-There are three proofs. The loader's steps are a dataset's own items, and it began where the checkpoint left it. Or
-the loader has a state of its own, which Lightning restored. Or the program moved every dataset by `seek`.
+The proof is in what the datasets gave, never in the program's word. A loader whose steps are a dataset's own items
+began where the checkpoint left it. A loader with a state gives the last batch that was trained on again. In any other,
+each dataset begins where it had been read to for that batch. A checkpoint of 0.7.0 has no mark of that batch, so
+there a state or a `seek` is believed.
 """
 
 import math
 from typing import Any, NamedTuple
 
 from hedgerow.errors import InvalidInput
+from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Pass
 
 _OR_ELSE = "or resume from the end of an epoch"
@@ -19,6 +22,23 @@ _STARTS_AGAIN = (
     "Lightning resumes inside an epoch, but the sampler of a MapDataset starts again unless its loader keeps a state,"
     " so rows would be repeated and skipped: use Batches, or a loader with state_dict and load_state_dict such as"
     f" torchdata's StatefulDataLoader, {_OR_ELSE}"
+)
+NOT_REPEATED = (
+    "Lightning resumes inside an epoch, but the loader's state leads to other batches than the checkpoint's, so rows"
+    " would be repeated and skipped: restore the datasets' pins and arguments, and give the sampler a state or a seed"
+    f" for each epoch, {_OR_ELSE}"
+)
+READ_AHEAD = (
+    "Lightning resumes inside an epoch, but the state of a loader with no length counts a batch that was read ahead"
+    f" and never trained on: use a loader with no state, and seek(epoch, done), {_OR_ELSE}"
+)
+NOTHING_LEFT = (
+    "Lightning resumes inside an epoch, but the training loader gives none of the rest: seek a dataset that cycles to"
+    f" its start rather than its end, {_OR_ELSE}"
+)
+WALKS_AGAIN = (
+    "Lightning resumes inside an epoch, but the loader reads a MapDataset from the same rows as at the epoch's start,"
+    f" so they would be repeated: choose them by the batch, or by a seed that includes done, {_OR_ELSE}"
 )
 STALE_STATE = (
     "Lightning resumes at the start of an epoch, and the loader's state, from the last step of the one before, skips"
@@ -39,18 +59,20 @@ class Epoch(NamedTuple):
     began: Pass
     datasets: dict[int, int]
     """The epoch of every dataset that the loader has read, by identity. A checkpoint of 0.7.0 names none."""
+    parts: list[tuple[int, int | None]]
+    """See `Feed.parts`."""
 
     @classmethod
-    def of(cls, step: int, steps: float, passes: list[Pass]) -> "Epoch":
+    def of(cls, step: int, steps: float, passes: list[Pass], parts: list[tuple[int, int | None]]) -> "Epoch":
         began = max(passes, key=lambda each: (each.is_direct, each.start > 0, each.stride > 0, each.epoch))
-        return cls(step, steps, began, {}).having(passes)
+        return cls(step, steps, began, {}, parts).having(passes)
 
     @classmethod
     def saved(cls, fields: dict[str, Any]) -> "Epoch":
         step, steps, began = fields["step"], fields["steps"], Pass(**fields["began"])
         if not began.identity and (math.isfinite(steps) or began[:2] == (0, 0)):
             step = min(step, began.start // began.stride)  # 0.7.0 did not count first batches that were None.
-        return cls(step, steps, began, fields.get("datasets", {}))
+        return cls(step, steps, began, fields.get("datasets", {}), fields.get("parts", []))
 
     def having(self, passes: list[Pass]) -> "Epoch":
         return self._replace(datasets={each.identity: each.epoch for each in passes} | self.datasets)
@@ -59,7 +81,7 @@ class Epoch(NamedTuple):
         return self.began._replace(start=self.began.start + (step - self.step) * self.began.stride)
 
 
-def require_same(before: Epoch, now: Epoch, is_first_rank: bool, held: set[int]) -> None:
+def require_same(before: Epoch, now: Epoch, is_first_rank: bool) -> None:
     """Lightning ends an epoch when its own count reaches the loader's length, whatever is left."""
     then, began = before.began, now.began
     counts_ranks = math.isfinite(now.steps) or not began.stride
@@ -73,13 +95,49 @@ def require_same(before: Epoch, now: Epoch, is_first_rank: bool, held: set[int])
         is_other = bool(then.is_direct and then.sequence != began.sequence)
     else:
         old, new = before.datasets.keys(), now.datasets.keys()
-        is_other = bool(old - new - held and new - old)
+        is_other = bool(old - new - dict(now.parts).keys() and new - old - dict(before.parts).keys())
+        is_other |= _has_other_parts(before, now)
         # Only the first rank's shard is in the checkpoint.
         is_other |= bool(
             is_first_rank and began.is_direct and then.ranks == began.ranks and then.rank != began.rank
         )
     if is_other:
         raise InvalidInput(_OTHER_BATCHES)
+
+
+def _has_other_parts(before: Epoch, now: Epoch) -> bool:
+    """Whether one was replaced, or an index leads to another. A wrapper may make or drop some as it goes."""
+    old, new = dict(before.parts), dict(now.parts)
+    indexed = [[name for name in each if old.get(name, 0) is new.get(name, 0) is None] for each in (old, new)]
+    return indexed[0] != indexed[1] or bool(old.keys() - new and new.keys() - old - before.datasets.keys())
+
+
+def require_continued(mark: Mark, began: Pass, length: int | None) -> None:
+    if began.stride and not mark.is_continued_by(began, length):
+        place = mark.places_of(began.identity, began.rank)[-1]
+        if not (starts := mark.starts(place, began.end, length)):
+            raise InvalidInput(
+                "Lightning resumes inside an epoch, but a wrapper held rows back, or its workers read unevenly, so any"
+                f" seek would repeat or skip rows: give the loader a state that holds them, {_OR_ELSE}"
+            )
+        done = starts[0] if len(starts) == 1 else f"{starts[0]} to {starts[-1]}"
+        raise InvalidInput(
+            f"the checkpoint's last step left a dataset at ({place.stream.epoch}, {done}) as (epoch, done), but it"
+            f" now begins at {began[:2]}, so rows would be repeated or skipped: call seek with that place, {_OR_ELSE}"
+        )
+
+
+def require_unmoved(before: Epoch, now: Epoch, mark: Mark) -> None:
+    """For the datasets that the loader had yet to read, such as the later parts of a chain."""
+    starts = dict(before.parts)
+    for name, start in now.parts:
+        places = [place for place in mark.places if place.stream.identity == name]
+        is_read = any(not place.is_old or start in mark.starts(place, 0, None) for place in places)
+        if start and not is_read and start != starts.get(name, start):
+            raise InvalidInput(
+                f"the checkpoint's steps had read nothing of a dataset that now begins at done={start}, so rows would"
+                f" be skipped: give each dataset's seek its own count, {_OR_ELSE}"
+            )
 
 
 def require_place(before: Epoch | None, now: Epoch, passes: list[Pass], step: int) -> None:
@@ -108,8 +166,9 @@ def require_place(before: Epoch | None, now: Epoch, passes: list[Pass], step: in
 def require_moved(began: Pass, epoch: int, step: int) -> None:
     """For a dataset that was under way in this epoch of its own, and cannot find its place."""
     if not began.stride:
-        raise InvalidInput(_STARTS_AGAIN)
-    if not (began.start or began.is_moved) or began.epoch < epoch:
+        if not began.is_moved:
+            raise InvalidInput(_STARTS_AGAIN)
+    elif not (began.start or began.is_moved) or began.epoch < epoch:
         raise InvalidInput(
             f"Lightning resumes after {step} steps of an epoch, and only a plain DataLoader of one dataset finds its"
             f" place by itself: call seek(epoch, done) on each dataset in train_dataloader, {_OR_ELSE}"

@@ -1,0 +1,96 @@
+"""Counts cannot tell a wrapper that reads ahead from one that shuffles. The batches can, if they still show their rows.
+
+They do if the wrapper keeps `id`, or another column of whole numbers that differ from row to row.
+"""
+
+from collections import OrderedDict
+from collections.abc import Iterator, Mapping
+
+import torch
+
+from hedgerow.torch.tallies import MOST_SHOWN, Shown, Stream, Tally
+
+
+def shown_by(item: object) -> tuple[str, list[object]] | None:
+    """The column that may tell the rows of a dataset's item apart, and its values."""
+    if not isinstance(item, dict):
+        return None
+    for column in ["id"] if "id" in item else item:
+        if (column == "id" or not isinstance(item[column], str | list)) and (
+            values := list(_values(item[column]))
+        ):
+            return column, values
+    return None
+
+
+def values_in(batch: object, column: str) -> list[object]:
+    if isinstance(batch, Mapping) and column in batch:
+        return list(_values(batch[column]))
+    parts = batch.values() if isinstance(batch, Mapping) else batch if isinstance(batch, list | tuple) else ()
+    return [value for part in parts if isinstance(part, Mapping) for value in values_in(part, column)]
+
+
+def _values(cell: object) -> Iterator[object]:
+    if isinstance(cell, str | int):
+        yield cell
+    elif isinstance(cell, list | tuple):
+        for each in cell:
+            yield from _values(each)
+    elif isinstance(cell, torch.Tensor) and cell.dtype in (torch.int32, torch.int64):
+        is_plain = cell.is_cpu and cell.layout == torch.strided and not cell.is_nested
+        yield from cell.flatten().tolist() if is_plain and cell.numel() <= MOST_SHOWN else ()
+
+
+class Witness:
+    """Follows the rows of a pass's only stream into its batches, and gives up at the first that it cannot place."""
+
+    def __init__(self) -> None:
+        self.stream: Stream | None = None
+        self.column = ""
+        self._is_lost = False
+        self._unused: OrderedDict[object, tuple[int, int]] = OrderedDict()
+        """The worker and the item of each row that no batch has had."""
+        self._sizes: dict[tuple[int, int], int] = {}
+        """The rows of each item that is still ahead."""
+        self._read: dict[int, int] = {}
+        self._reached: dict[int, int] = {}
+        """By worker, the last item with a row in a batch."""
+        self._behind = 0
+        """How many rows up to there were in none: they are dropped, or held."""
+        self._holds = False
+        """Whether one of those has come after all."""
+
+    def follow(self, tally: Tally, batch: object) -> tuple[int, int] | None:
+        """How many items a resume after this batch must skip, and may, if the rows show that."""
+        self._is_lost = self._is_lost or not (all(map(self._add, tally.shown)) and self._use(batch))
+        if self._is_lost or not self.stream:
+            self._unused.clear()
+            return None
+        workers = self.stream.workers
+        least = max((count - 1) * workers + worker + 1 for worker, count in self._reached.items())
+        if self._behind and self._holds:
+            return least, -1
+        counts = self._read if self._behind else self._reached  # A filter may have dropped those ahead too.
+        return least, min(counts.get(worker, 0) * workers + worker for worker in range(workers))
+
+    def _add(self, item: Shown) -> bool:
+        self.stream, self.column = self.stream or item.stream, self.column or item.column
+        place, before = (item.worker, item.number), len(self._unused)
+        is_next = item.number == self._read.get(item.worker, 0) + 1
+        self._read[item.worker], self._sizes[place] = item.number, len(item.values)
+        self._unused.update(dict.fromkeys(item.values, place))
+        return is_next and item.stream == self.stream and len(self._unused) == before + len(item.values)
+
+    def _use(self, batch: object) -> bool:
+        values, before = values_in(batch, self.column), dict(self._reached)
+        for value in values:
+            if value not in self._unused:
+                return False
+            worker, number = self._unused.pop(value)
+            reached = self._reached.get(worker, 0)
+            self._holds |= number <= before.get(worker, 0)
+            self._behind += sum(self._sizes.pop((worker, each + 1)) for each in range(reached, number)) - 1
+            self._reached[worker] = max(reached, number)
+        while len(self._unused) > MOST_SHOWN:
+            self._unused.popitem(last=False)
+        return bool(values)

@@ -1,0 +1,230 @@
+"""Neither a loader's state nor a program's `seek` is believed. A right one resumes, and a wrong one is refused."""
+
+import random
+from collections import Counter
+from itertools import islice
+
+import pytest
+
+import hedgerow
+
+pytest.importorskip("lightning")
+
+import test_lightning_defaults
+import torch
+from test_composed_loaders import assert_resumes, moved, path, pin  # noqa: F401
+from test_lightning_defaults import Wrapper
+from test_lightning_loaders import ROWS, Threaded, as_of_0_7, fit, numbers
+from test_lightning_stops import StatefulLoader, run
+from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, DistributedSampler, Subset
+
+from hedgerow.torch import Batches, MapDataset
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Through(torch.utils.data.IterableDataset):
+    def __init__(self, function, *sources):
+        self.function, self.sources = function, sources
+
+    def __iter__(self):
+        return iter(self.function(*self.sources))
+
+
+def ahead(items):
+    held = []
+    for item in items:
+        held.append(item)
+        if len(held) == 3:
+            yield held.pop(0)
+    yield from held
+
+
+def swapping(items):
+    items = iter(items)
+    while block := list(islice(items, 4)):
+        yield from reversed(block)
+
+
+def filtering(items):
+    return (item for item in items if numbers(item)[0] % 3)
+
+
+def decoding(items):
+    """Its batches no longer show their rows."""
+    return ({"n": item["n"] + 0.5} for item in items)
+
+
+def assert_refused(before, after, path, stop, match, **options):
+    fit(before, path, stop, **options)
+    with pytest.raises(hedgerow.InvalidInput, match=match):
+        fit(after, path, **options)
+
+
+@pytest.mark.parametrize("wrap", [iter, list, ahead, filtering, decoding, Threaded])
+def test_just_the_seeks_that_go_on_at_the_next_batch_are_accepted(pin, path, wrap):
+    rng, outcomes = random.Random(wrap.__name__), Counter()
+    for error in 0, 0, 0, 1, -1, 2:
+        ranks, stop = rng.choice([1, 2]), rng.randint(2, 3)
+        options = {rng.choice(["batch_size", "max_duration"]): 1, "shard": (0, ranks)}
+
+        def at(done, options=options):
+            return lambda *_: DataLoader(Through(wrap, moved(pin, 0, done, **options)), None)
+
+        path.unlink(missing_ok=True)
+        whole, seen = fit(at(0)), fit(at(0), path, stop)
+        taken = list(map(numbers, moved(pin, 0, 0, **options))).index([int(seen[-1][1][0])]) + 1
+        try:
+            assert seen + fit(at((taken + error) * ranks), path) == whole
+            outcomes["resumed"] += 1
+        except hedgerow.InvalidInput:
+            assert error
+            outcomes["refused"] += 1
+    assert outcomes == {"resumed": 3, "refused": 3}
+
+
+@pytest.mark.parametrize("wrap", [iter, decoding])
+def test_what_workers_read_ahead_does_not_count(pin, path, wrap):
+    def off_by(error):
+        def make(epoch, steps):
+            source = moved(pin, epoch, steps and steps + error, batch_size=2)
+            return DataLoader(Through(wrap, source), None, num_workers=2)
+
+        return make
+
+    assert_refused(off_by(0), off_by(1), path, 3, r"at \(0, 3\) as")
+    assert fit(off_by(0), path) == fit(off_by(0))[3:]
+
+
+def test_a_wrapper_that_holds_rows_back_resumes_only_while_it_holds_none(pin, path):
+    def make(*place):
+        return Through(swapping, moved(pin, *place, batch_size=2))
+
+    assert_refused(make, make, path, 2, "held rows back")
+    path.unlink()
+    assert_resumes(make, path, 4)
+
+
+@pytest.mark.parametrize("stop", [2, 10])
+def test_a_later_part_of_a_chain_must_not_be_moved(pin, path, stop):
+    def make(*place):
+        return ChainDataset([moved(pin, *place, batch_size=4, shuffle=seed) for seed in range(2)])
+
+    assert_refused(make, make, path, stop, "its own count")
+
+
+def test_a_cycle_that_would_end_the_epoch_is_refused(pin, path):
+    def make(*place):
+        return [moved(pin, *place, batch_size=2), moved(pin, *place, batch_size=8)]
+
+    assert_refused(make, make, path, 2, "none of the rest")
+
+
+def test_a_wrappers_own_walk_through_rows_is_no_lookup(pin, path):
+    def make(*place):
+        return Through(
+            lambda *both: map(list, zip(*both, strict=False)),
+            moved(pin, *place, batch_size=2),
+            MapDataset(pin, ["n"]),
+        )
+
+    assert_refused(make, make, path, 3, "same rows as at the epoch's start")
+
+
+def test_a_stale_seek_of_a_wrapper_is_refused_under_a_limit(pin, path):
+    def make(epoch, _):
+        return Wrapper(moved(pin, epoch, 3 * epoch, batch_size=2))
+
+    assert_refused(
+        make,
+        make,
+        path,
+        3,
+        r"seek\(1, 3\) skips some",
+        limit_train_batches=3,
+        reload_dataloaders_every_n_epochs=1,
+    )
+
+
+def shuffled(seed):
+    return random.Random(seed).sample(range(ROWS), ROWS)
+
+
+STATES = {
+    "sampler": lambda pin, n: StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=shuffled(n)),
+    "subset": lambda pin, n: StatefulLoader(Subset(MapDataset(pin, ["n"]), range(n, ROWS, 2)), 2),
+    "unread part": lambda pin, n: StatefulLoader(
+        ConcatDataset(MapDataset(pin, ["n"], where=it) for it in ("n < 8", ["n >= 8", "n <= 7"][n])), 2
+    ),
+}
+
+
+@pytest.mark.parametrize("stop", [1, 2])
+@pytest.mark.parametrize("change", STATES)
+def test_a_state_that_leads_to_other_rows_is_refused(pin, path, change, stop):
+    before, after = (lambda *_, n=n: STATES[change](pin, n) for n in range(2))
+    assert_refused(before, after, path, stop, "other batches")
+    assert fit(before, path) == fit(before)[stop:]
+
+
+class Late(StatefulLoader):
+    """It counts a batch once the next is asked for."""
+
+    def state_dict(self):
+        return {"given": max(self.given - 1, 0)}
+
+
+@pytest.mark.parametrize("loader", [StatefulLoader, Late])
+@pytest.mark.parametrize("wrap", [iter, decoding, ahead, swapping])
+def test_a_state_resumes_twice(pin, path, loader, wrap):
+    def make(*_):
+        return loader(Through(wrap, Batches(pin, ["n"], max_duration=2)), None)
+
+    assert fit(make, path, 3) + fit(make, path, 7) + fit(make, path) == fit(make)
+
+
+def test_a_state_outlives_its_fit(pin, tmp_path):
+    def make():
+        return StatefulLoader(MapDataset(pin, ["n"]), 2)
+
+    seen = run(make, tmp_path / "c.ckpt", "stop, save afterwards", 3) + run(make, tmp_path / "c.ckpt")
+    assert seen == 3 * list(map(numbers, make()))
+
+
+def test_a_state_is_restored_though_the_steps_are_estimated_first(pin, path):
+    def fit(*saving):
+        return test_lightning_defaults.fit(
+            lambda: StatefulLoader(MapDataset(pin, ["n"]), 2), *saving, estimates=True
+        )
+
+    assert fit(path, ("on_train_batch_end", 2)) + fit(path) == fit()
+
+
+@pytest.mark.parametrize("stop", [8, "end"])
+def test_a_sampler_knows_its_epoch_before_a_resumed_pass_begins(pin, path, stop):
+    class Eager(DataLoader):
+        """As one with workers is."""
+
+        def __iter__(self):
+            return iter(list(super().__iter__()))
+
+    assert_resumes(
+        lambda *_: Eager(MapDataset(pin, ["n"]), 2, sampler=DistributedSampler(range(ROWS), 1, 0)), path, stop
+    )
+
+
+@pytest.mark.parametrize("size", ["batch_size", "max_duration"])
+def test_a_state_of_0_7_is_believed_unless_it_counts_a_batch_too_many(pin, path, size):
+    def make(*_):
+        return StatefulLoader(Wrapper(Batches(pin, ["n"], **{size: 2})), None)
+
+    seen = fit(make, path, 3)
+    checkpoint, saved = as_of_0_7(path)
+    torch.save(checkpoint, path)
+    assert "mark" not in saved
+    if size == "batch_size":
+        assert seen + fit(make, path) == fit(make)
+    else:
+        with pytest.raises(hedgerow.InvalidInput, match="read ahead"):
+            fit(make, path)
