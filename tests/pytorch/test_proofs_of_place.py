@@ -228,3 +228,18 @@ def test_a_state_of_0_7_is_believed_unless_it_counts_a_batch_too_many(pin, path,
     else:
         with pytest.raises(hedgerow.InvalidInput, match="read ahead"):
             fit(make, path)
+
+
+def test_the_end_of_a_limited_epoch_resumes_under_max_steps(pin, path):
+    class Prompt(StatefulLoader):
+        """Like torchdata's, it uses its state as a pass is made."""
+
+        __module__ = StatefulLoader.__module__
+
+        def __iter__(self):
+            skipped, self.skipped = self.skipped, 0
+            return islice(super().__iter__(), skipped, None)
+
+    assert_resumes(
+        lambda *_: Prompt(MapDataset(pin, ["n"]), 2), path, "end", limit_train_batches=5, max_steps=99
+    )

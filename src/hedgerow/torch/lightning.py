@@ -97,7 +97,11 @@ class _Fit:
         self._taken = self.feed.all_steps()
         self._is_restored &= all(hasattr(loader, "load_state_dict") for loader in self.feed.loaders)
         self.ledger.start()
-        if self._is_spent and not self._is_restored and (self.latest or self.feed.holds_a_dataset()):
+        # A restored pass has ended by itself, unless a limit cut it. torchdata's has used its state up by now.
+        is_open = not self._is_restored or (
+            self._has_a_limit() and all(map(is_torchdatas, self.feed.loaders))
+        )
+        if self._is_spent and is_open and (self.latest or self.feed.holds_a_dataset()):
             self.feed.empty()  # Lightning has gone back into a finished epoch, and takes a batch if there is one.
 
     def _enter(self) -> None:
