@@ -130,3 +130,26 @@ def test_the_revert_of_one_does_not_take_the_other(store, n, main, fork):
     with pytest.raises(Conflict):
         store.revert(attach.id, n.texts)
     assert who(store, n.texts) == TEXT
+
+
+@pytest.mark.parametrize("count", [1, 40])
+@pytest.mark.parametrize("empty", [None, []])
+@pytest.mark.parametrize("ahead", ["typed", "untyped"])
+@pytest.mark.parametrize("shared", [0, 1])
+def test_a_replacement_is_one_revision_whether_or_not_it_is_typed(store, n, count, empty, ahead, shared):
+    ids, type = [f"s{number}" for number in range(count)], pa.list_(pa.int64())
+
+    def put(name, value, type=None):
+        return store.branch(n[name]).attach(
+            "p", {"id": ids, "k": pa.array([value] * count, type)}, replace=True
+        )
+
+    store.create_branch(n.typed).import_rows({"id": ids})
+    store.create_branch(n.untyped, put("typed", [1]).id)
+    for name in "typed", "untyped":
+        assert put(name, empty, type if name == "typed" else None).added == count
+        for _ in range(shared):
+            put(name, [2])
+    put(ahead, [3])
+    for source, target in (store.snapshot(n.typed).id, n.untyped), (store.snapshot(n.untyped).id, n.typed):
+        assert store.snapshot(store.merge(source, target).id).get(ids)["p/k"].to_pylist() == [[3]] * count

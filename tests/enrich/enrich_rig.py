@@ -13,6 +13,7 @@ from pathlib import Path
 import pyarrow as pa
 
 import hedgerow
+from hedgerow.client.session import Session
 
 HERE = Path(__file__).parent
 
@@ -105,6 +106,22 @@ def beside_another_task(rows, seen=[]):  # noqa: B006
         seen.append(rows)
         main = hedgerow.connect(os.environ["HEDGEROW_STORE"]).branch(os.environ["TRUNK"])
         main.attach("p", {"id": ids(30, 70), "y": [2 * x for x in range(70, 100)]})
+    return double(rows)
+
+
+def dies_around_its_commits(rows):
+    """The first worker dies before it sends its commit, and the second once that has landed."""
+    deaths, operate = Path(os.environ["CALLS"]).with_name("deaths"), Session.operate
+    earlier = deaths.read_text() if deaths.exists() else ""
+
+    def dying(*arguments):
+        if earlier:
+            operate(*arguments)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    if len(earlier) < 2:
+        deaths.write_text(earlier + "x")
+        Session.operate = dying
     return double(rows)
 
 

@@ -27,6 +27,27 @@ def test_each_has_the_digest_that_it_had(store):
     assert {name: store.snapshot(name).digest() for name in ("part", "revert", "detach")} == digests
 
 
+@pytest.mark.parametrize("source", ["part", "job", "nested"])
+def test_its_merge_takes_the_sample_that_its_source_had_withdrawn(store, source):
+    store.create_branch("job", "part").import_rows({"id": ["c"], "v": [0]})
+    store.pin("job", "nested", where="v == 0")
+    team, had = store.create_branch("team", "older"), store.snapshot("older").get(["gone"])
+    assert [store.merge(source, "team").removed for _ in range(2)] == [2, 0]
+    with pytest.raises(Conflict, match="'gone' was withdrawn"):
+        team.import_rows({"id": ["gone"], "v": [7]})
+    team.import_rows({"id": ["gone"]}, restore=True)
+    for again in source, "main":
+        assert store.snapshot(store.merge(again, "team").id).get(["gone"]) == had
+
+
+def test_a_row_that_the_target_has_corrected_conflicts_with_it(store):
+    store.create_branch("team", "older").import_rows({"id": ["gone"], "v": [7]}, replace=True)
+    with pytest.raises(Conflict, match="'gone' was withdrawn on one side"):
+        store.merge("part", "team")
+    store.revert(store.merge("part", "team", "source").id, "team")
+    assert values(store, "team") == values(store, "older")
+
+
 def test_an_older_job_does_not_bring_the_removed_sample(store):
     store.create_branch("team", "part")
     with pytest.raises(Conflict, match="'gone' was removed before the subset"):

@@ -80,6 +80,7 @@ def reads(node):
         (messages.SampleMissing(head, "p", "k", pieces), None),
         (messages.MissingAmong(head, "p", "k"), ids),
         (questions.ListRemoved(head), ids),
+        (questions.TraceRemoved(head), ids),
         (questions.SubsetSources(head), None),
         (questions.NamePayloads(head), ids),
         (questions.PastRows(head, ["text"]), ids),

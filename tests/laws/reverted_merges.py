@@ -50,6 +50,15 @@ def concerns_a_merge(revert):
     return len(revert.parents) == 2 or bool(revert.undone and concerns_a_merge(revert.undone))
 
 
+def undone_by(revert):
+    """The merges that a revert undoes, also by taking back what had undone their reverts."""
+    if not (undone := revert.undone):
+        return set()
+    taken = lineage(undone) - lineage(undone.parents[0])
+    again = {each.undone for each in taken} - taken - {None}
+    return {undone for _ in undone.parents[1:]}.union(*map(undone_by, again))
+
+
 def came_through(merge, point, place, value):
     """Whether a value reached a point by way of a merge, on the route by which it first came."""
     if merge in first_parents(point):

@@ -3,6 +3,7 @@
 `HEDGEROW_SEEN_SEEDS=2000 pytest -n auto tests/laws/test_what_a_client_sees.py` searches for longer.
 """
 
+import asyncio
 import os
 import random
 from dataclasses import dataclass, field
@@ -14,9 +15,12 @@ from reverted_merges import first_parents, lineage
 
 import hedgerow
 from hedgerow import Conflict, InvalidInput, NotFound
+from hedgerow.engine.branching import subsets
+from hedgerow.engine.merging import old_subsets
 
 ROW = Place("a")
 STEPS = 30
+SEEDS = int(os.environ.get("HEDGEROW_SEEN_SEEDS", "16"))
 
 
 @dataclass(eq=False)
@@ -169,11 +173,14 @@ class Walk:
         for both in self.join(head, junk), self.join(junk, head):
             assert self.answers(both, rival) == answers, "a reverted row changes an answer"
 
+    def steps(self):
+        steps = {self.write: 6, self.revert: 4, self.merge: 4, self.subset: 0.3}
+        return steps | {self.revert_a_fork: 1.5, self.merge_a_reverted_job: 1.5}
+
     def run(self):
         work = self.put(self.root, {"payload": b"junk", "junk": 1})
         junk, rival = self.undo(work, work), self.put(self.root, {"payload": b"rival"})
-        steps = {self.write: 6, self.revert: 4, self.merge: 4, self.subset: 0.3}
-        steps |= {self.revert_a_fork: 1.5, self.merge_a_reverted_job: 1.5}
+        steps = self.steps()
         for _ in range(STEPS):
             [step], at = self.rng.choices(list(steps), list(steps.values())), self.rng.randrange(3)
             self.heads[at] = step(self.heads[at]) or self.heads[at]
@@ -181,6 +188,36 @@ class Walk:
             self.probe(head, junk, rival)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_SEEN_SEEDS", "16"))))
+@pytest.mark.parametrize("seed", range(SEEDS))
 def test_nothing_is_lost_or_returns_unseen(tmp_path, seed):
     Walk(hedgerow.connect(tmp_path), seed).run()
+
+
+class ThroughSubsets(Walk):
+    """A merge takes a subset of its source in half of the cases in which the target has the row."""
+
+    def merge(self, head):
+        if head.row is None or self.rng.random() < 0.5:
+            return super().merge(head)
+        source = self.rng.choice(self.heads)
+        source = self.subset(
+            self.rng.choice([source, self.do("remove", lambda on: on.remove(["a"]), source) or source])
+        )
+        return self.join(head, source) or self.join(head, source, self.rng.choice(["into", "source"]))
+
+    def steps(self):
+        return {self.write: 6, self.revert: 4, self.merge: 8, self.revert_a_fork: 1}
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 4))
+@pytest.mark.parametrize("is_old", [False, True])
+def test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060(tmp_path, monkeypatch, seed, is_old):
+    revisions = subsets._Subset._revisions
+
+    async def of_shown_rows(subset, live):
+        return await revisions(subset, live) & bool(subset._source.manifest.rows)
+
+    if is_old:
+        monkeypatch.setattr(subsets._Subset, "_revisions", of_shown_rows)
+        monkeypatch.setattr(old_subsets, "_lacks_removals", lambda *_: asyncio.sleep(0, True))
+    ThroughSubsets(hedgerow.connect(tmp_path), seed).run()

@@ -2,12 +2,14 @@
 
 from dataclasses import dataclass
 
-from reverted_merges import lineage
+from plain_routes import reached_apart
+from reverted_merges import lineage, undone_by
 
 
 @dataclass(frozen=True, eq=False)
 class Withdrawal:
     place: tuple
+    maker: object
     found_no_row: bool = False
     """If so, a revert can take it back."""
     is_sure: bool = True
@@ -23,27 +25,27 @@ def may_be_withdrawn(point, place):
 
 
 def is_withdrawn(point, place):
-    return place not in point.state.cells and any(each.is_sure for each in standing(point, place))
+    return place not in point.state.cells and any_sure(standing(point, place))
 
 
 def unseen(merge, place):
     """The withdrawals of the side that has no row, of which a side that has one did not know."""
     for side, other in merge.parents, merge.parents[::-1]:
         if place not in side.state.cells and place in other.state.cells:
-            return standing(side, place) - other.withdrawals
+            return standing(side, place) - other.withdrawals | renewed(merge, side, other, place)
     return set()
 
 
 def note_remove(point, places):
     [head] = point.parents
-    point.withdrawals |= {Withdrawal(place, place not in head.state.cells) for place in places}
+    point.withdrawals |= {Withdrawal(place, point, place not in head.state.cells) for place in places}
 
 
 def note_undo(point, places, is_sure=True, among=None):
     """A revert or `prefer` took these rows. That withdraws an id again if it, or `among`, has a withdrawal."""
     for place in places:
         if earlier := standing(among or point, place):
-            point.withdrawals |= {Withdrawal(place, is_sure=is_sure and any(it.is_sure for it in earlier))}
+            point.withdrawals |= {Withdrawal(place, point, is_sure=is_sure and any_sure(earlier))}
 
 
 def without_a_row(commit):
@@ -69,39 +71,68 @@ def note_revert(point):
     note_remove(point, [place for place in freed if head.at(place)])
     for place in (withdrew | point.state.cells.keys()) - head.state.cells.keys():
         made = standing(head, place) & standing(undone, place) - standing(undone.parents[0], place)
-        others = standing(head, place) - made
-        if place in point.state.cells or any(each.is_sure for each in others):
-            ended = made
-        else:
-            ended = {each for each in made if each.found_no_row}
-        is_open = place not in point.state.cells and (
-            may_be_held_apart(head, undone, place) or (others and made - ended)
+        others, held = standing(head, place) - made, held_apart(head, undone, place, undone)
+        if place not in point.state.cells and any_sure(held):
+            continue
+        ended = (
+            made
+            if place in point.state.cells or any_sure(others)
+            else {each for each in made if each.found_no_row}
         )
+        is_open = place not in point.state.cells and (held or (others and made - ended))
         point.taken_back |= made if is_open else ended
-        point.withdrawals |= {Withdrawal(place, is_sure=False)} if is_open else set()
+        point.withdrawals |= {Withdrawal(place, it.maker, is_sure=False) for it in made if is_open}
 
 
-def may_be_held_apart(side, merge, place):
-    """Whether a withdrawal that the merge brought is also in a commit of that side which lacks the merge."""
-    if len(merge.parents) != 2:
-        return False
-    brought = standing(merge, place) - standing(merge.parents[0], place)
-    routes = [side, *(parent for each in lineage(side) - lineage(merge) for parent in each.parents)]
-    return any(brought & each.withdrawals and merge not in lineage(each) for each in routes)
+def any_sure(withdrawals):
+    return any(each.is_sure for each in withdrawals)
 
 
-def may_be_renewed(merge, place):
-    """Whether one side may have ended the other's withdrawal only by reverting a merge."""
-    for side, other in merge.parents, merge.parents[::-1]:
-        for undone in lineage(other) - lineage(side) if may_be_withdrawn(side, place) else ():
-            while undone := undone.undone:
-                if may_be_held_apart(side, undone, place):
-                    return True
-    return False
+def brought(merge, place):
+    if len(merge.parents) != 2 or place in merge.state.cells:
+        return set()
+    return standing(merge, place) - standing(merge.parents[0], place)
+
+
+def held_apart(side, merge, place, searched):
+    """The withdrawals that a merge brought, and that a side has by another route too."""
+    found = brought(merge, place)
+    return found and {each for each in found if each.maker in reached_apart(side, merge, searched)}
+
+
+def renewed(merge, side, other, place):
+    """A new withdrawal for a side, if the other has ended one of its own only by reverting a merge."""
+    known, certainties = lineage(side), []
+    for revert in lineage(other) - known if may_be_withdrawn(side, place) else ():
+        later = standing(other, place) - revert.withdrawals
+        for undone in () if any_sure(later) or not revises(revert, place) else undone_by(revert):
+            ended = standing(side, place) & brought(undone, place)
+            if undone in known or (undone.parents[1] in known and side is merge.parents[0]):
+                ended &= held_apart(side, undone, place, revert)
+            if ended := ended & (revert.withdrawals if place in revert.state.cells else revert.taken_back):
+                certainties.append(any_sure(ended) and not later)
+    return {Withdrawal(place, merge, True, any(certainties))} if certainties else set()
+
+
+def revises(point, place):
+    head = point.parents[0]
+    return point.at(place) != head.at(place) or standing(point, place) != standing(head, place)
 
 
 def note_merge(point):
-    point.withdrawals |= {Withdrawal(it, is_sure=False) for it in point.acts if may_be_renewed(point, it)}
+    for sides in point.parents, point.parents[::-1]:
+        point.withdrawals = point.withdrawals.union(*(renewed(point, *sides, place) for place in point.acts))
+
+
+def restored_from(point, place):
+    """The rows from which a restore may start. Only a merge leaves a choice, between those of its two sides."""
+    if not may_be_withdrawn(point, place):
+        return {point.state.cells.get(place, ())}
+    sides = point.parents or [point.subset_of]
+    if point.undone and place in sides[0].state.cells:
+        sides = point.undone.parents[:1]
+    found = set().union(*(restored_from(side, place) for side in sides if side.at(place)))
+    return found if found and is_withdrawn(point, place) else found | {()}
 
 
 def refusing_a_revert(head, undone):
@@ -111,9 +142,9 @@ def refusing_a_revert(head, undone):
     """
     must, may = without_a_row(undone)[0] & head.state.cells.keys(), set()
     for place in undone.parents[0].state.cells.keys() - undone.state.cells.keys() - head.state.cells.keys():
-        later = standing(head, place) - standing(undone, place)
-        if any(each.is_sure for each in later):
+        later = standing(head, place) - standing(undone, place) | held_apart(head, undone, place, undone)
+        if any_sure(later):
             must.add(place)
-        elif later or may_be_held_apart(head, undone, place):
+        elif later:
             may.add(place)
     return must, may

@@ -12,8 +12,12 @@ from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
 from hedgerow import Commit, Conflict, InvalidInput, NotFound, Unauthorized
+from hedgerow.api.column_names import SUPERSEDES
+from hedgerow.client.op_ids import signed
+from hedgerow.service.messages import ImportRows
 
 NONE = frozenset()
+LENGTH = "import/duration"
 
 
 class Broken(AssertionError):
@@ -56,6 +60,10 @@ class Point:
     def causes(self):
         others = {point.undone or point.subset_of for point in self.history} - {None}
         return self.history.union(*(cause.causes() for cause in others - self.history))
+
+    @property
+    def wholes(self):
+        return [self.subset_of] if self.subset_of else []
 
     @property
     def changes_something(self):
@@ -190,7 +198,7 @@ class Witness:
     def __init__(self, store, plain_writer=None, mixed=()):
         self.store, self.plain_writer = store, plain_writer
         self.turns, self.payloads, self.columns = count(1), {NULL: None}, set()
-        self.mixed, self.merges = mixed, {}
+        self.mixed, self.merges, self.measures = mixed, {}, set()
         branch = store.create_branch(uuid.uuid4().hex[:20] + "/root")
         self.root = Point(0, "empty", id=store.snapshot(branch.name).id, state=State({}, {}, set()))
         self.branches = {self.root: branch}
@@ -205,11 +213,8 @@ class Witness:
         given = {place: row_value(row) for place, row in rows.items()}
         for place, row in rows.items() if replace else ():
             now = head.state.cells.get(place)
-            starts = [] if now is None else [now]
-            if restore and withdrawn.may_be_withdrawn(head, place):
-                starts = [act.old for act in point.at(place) if act.old is not None]
-                starts += [()] * any(act.by == "revert" for act in point.at(place))
-            kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
+            starts = sorted(withdrawn.restored_from(head, place)) if restore else [now or ()]
+            kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts]
             if not point:
                 given[place] = tuple(sorted(kept[0] + given[place]))
                 continue
@@ -218,6 +223,28 @@ class Witness:
             require(is_right, "a replace changes only the columns that it gives", made, point)
             given[place] = made
         return self._check_write(point, given, replace, typed(data), restore)
+
+    def import_measured(self, head, row, seconds, restore=False):
+        """As the importer does. The row must be whole, and differ from any that shows."""
+        data = pa.Table.from_pylist([row | {LENGTH: seconds, LENGTH + SUPERSEDES: False}])
+        place, length = Place(row["id"]), Place(row["id"], LENGTH, repr(row["payload"]))
+        self.payloads[length.payload] = row["payload"]
+        self.columns |= row.keys() - {"id", "payload"}
+
+        def send(on):
+            request = ImportRows(on.name, restore, restore=restore, is_measured=True, **signed(None))
+            return self.store.session.operate(request, data)
+
+        point = self._run(f"import_measured({row}, {restore=})", send, head)
+        measured = {} if restore and length in head.state.cells else {length: repr(seconds)}
+        self._check_write(point, {place: row_value(row | {"id": None})}, restore, set(), restore, measured)
+        self.measures |= NONE if head.at(length) else point.at(length)
+        return point
+
+    def _is_part_of_its_audio(self, point, place):
+        """Whether a commit brought a payload, and with it a length that is only what imports of its rows measured."""
+        had = {payload_of(act.new) for act in point.parents[0].at(Place(place.id)) if act.new is not None}
+        return place.column == LENGTH and place.payload not in had and point.at(place) <= self.measures
 
     def attach(self, head, producer, data, replace=False):
         types = {(f"{producer}/{name}", type) for name, type in typed(data) if name != "id"}
@@ -268,6 +295,7 @@ class Witness:
             return point
         missed = [place for place, acts in lacked.items() if never_had(head.at(place), acts)]
         require(not missed, "law 6: a revert lacks some of its commit", missed, point)
+        changes = {p: change for p, change in changes.items() if not self._is_part_of_its_audio(undone, p)}
         now, wanted = head.state.cells, {place: old for place, (old, _) in changes.items()}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
         must, may = ({place.name for place in each} for each in withdrawn.refusing_a_revert(head, undone))
@@ -422,7 +450,7 @@ class Witness:
         self._check_counts(point)
         return point
 
-    def _check_write(self, point, given, replace, types, restore=False):
+    def _check_write(self, point, given, replace, types, restore=False, measured=()):
         head = point.parents[0]
         now = head.state.cells
         if isinstance(point.answer, InvalidInput):
@@ -449,7 +477,7 @@ class Witness:
         require(not certain, "law 2: a plain write replaces or restores", certain, point)
         equal = sum(now.get(place) == value for place, value in given.items())
         require(point.answer.unchanged == equal, "law 5: unchanged", point.counts, point)
-        return self._check_changes(point, given, "write", "law 1: a write")
+        return self._check_changes(point, given | dict(measured), "write", "law 1: a write")
 
     def _type_clashes(self, point, *types):
         columns = clashing(*types)
@@ -464,12 +492,13 @@ class Witness:
         """Law 8."""
         head, source = point.parents
         require(isinstance(point.answer, Conflict), "law 8: a merge fails", "", point)
-        require(source not in head.history or self._named_reverts(point), "law 8: an ancestor", "", point)
         if reverts := self._named_reverts(point):
             require(
                 any(may_refuse(p, source) for p in reverts), "law 8: a revert refuses other work", "", point
             )
             return
+        renewed = {place.name for place in source.acts if withdrawn.renewed(point, source, head, place)}
+        require(source not in head.history or point.named <= renewed, "law 8: an ancestor", "", point)
         unexplained = point.named - self._type_clashes(point, head.state.types, source.state.types)
         for place in head.acts | source.acts:
             ours, theirs = head.at(place), source.at(place)
@@ -483,7 +512,6 @@ class Witness:
             is_lost = vanishes(head, source, place)
             are_apart = len(standing) > 1 and values[0] != values[1]
             are_apart |= bool(withdrawn.unseen(point, place) and standing.intersection(values))
-            are_apart |= values != (None, None) and withdrawn.may_be_renewed(point, place)
             if may_be_kept_out(head, source, place):
                 unexplained.discard(place.name)
             if is_kept_out(head, source, place):

@@ -16,12 +16,17 @@ def first_parents(content, past_subsets=False):
         [content] = content.parents[:1] or content.wholes[:past_subsets] or [None]
 
 
-def held_apart(head, merge, place, searched):
-    """Of the withdrawals that a merge brought."""
+def reached_apart(head, merge, searched):
+    """The commits that a head has other than through a merge, less the merged branch's own unless that is a trunk."""
     target, source = merge.parents
     is_down = source.line in [each.line for each in first_parents(target, past_subsets=True)]
     stops = {*first_parents(merge), *first_parents(searched), *([] if is_down else [source])}
-    others = [each for each in behind(head, stops) if each.parents and (is_down or each.line != source.line)]
+    return {each for each in behind(head, stops) if each.parents and (is_down or each.line != source.line)}
+
+
+def held_apart(head, merge, place, searched):
+    """Of the withdrawals that a merge brought."""
+    others = reached_apart(head, merge, searched)
     made = (it.cell(place).said.difference(*(p.cell(place).said for p in it.parents)) for it in others)
     return brought(merge, place) & set().union(*made)
 

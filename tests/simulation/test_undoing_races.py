@@ -16,8 +16,10 @@ from test_random_histories import SEEDS, Story, assert_no_surprises
 from turns import Turn, in_any_order
 from world import simulate
 
+from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.landing import batch
+from hedgerow.engine.undoing import whole_commits
 from hedgerow.errors import InvalidInput
 from hedgerow.service import messages
 
@@ -29,7 +31,40 @@ class UndoingHistory(History):
 
     def __init__(self, *args):
         super().__init__(*args)
-        self.models, self.parents = {}, {}
+        self.models, self.parents, self.denials = {}, {}, {}
+
+    async def revert(self, commit_id, branch, **how):
+        op_id = f"op{len(self.asked)}"
+        try:
+            return await self.do(messages.Revert, commit_id, branch, **how)
+        except InvalidInput:
+            self.denials[op_id] = self.world.loop.now
+            raise
+
+    async def _verify_content(self, process, commits):
+        """A denied revert has no result, and its branch lacked some of the commit while it ran."""
+        await super()._verify_content(process, commits)
+        for op_id, end in self.denials.items():
+            assert await process.request(messages.GetResult(op_id)) is None
+            request = self.asked[op_id][0]
+            heads = await self._heads(process, request.target, self.times[op_id][0], end)
+            assert not all(
+                self.models.get(head, Content()).has_had(*self._around(request.commit)) for head in heads
+            ), f"{request} was denied"
+
+    async def _heads(self, process, branch, start, end):
+        """Those that a branch may have had between two times."""
+        moves = {}
+        for op_id, (request, _) in self.asked.items():
+            if request.target == branch and self.times[op_id][0] <= end:
+                match await process.request(messages.GetResult(op_id)):
+                    case Commit(id=head) | RefOutcome(action="branch", head=head):
+                        moves[op_id] = head
+        latest = max((self.times[each][0] for each in moves if self.times[each][1] <= start), default=0)
+        return [head for op_id, head in moves.items() if self.times[op_id][1] > latest]
+
+    def _around(self, commit_id):
+        return self.models.get(self.parents[commit_id], Content()), self.models[commit_id]
 
     def _expected(self, commit, turn, head, *source):
         request, data = self.asked[commit.op_id]
@@ -46,8 +81,8 @@ class UndoingHistory(History):
                 return head.without(lambda place: place.id in given and not place.key, turn)
             case messages.Detach():
                 return head.without(lambda p: p.key and (request.from_all or p.id in given), turn)
-        before = self.models.get(self.parents[request.commit], Content())
-        return head.reverted(before, self.models[request.commit], turn)
+        assert head.has_had(*self._around(request.commit)), f"{request} was not denied"
+        return head.reverted(*self._around(request.commit), turn)
 
     def _content(self, commit, contents):
         parents = [self.models.get(parent, Content()) for parent in commit.parents]
@@ -98,8 +133,8 @@ class UndoingStory(Story):
                     messages.Detach, branch, "p", None, random.random() < 0.3, data=ids, **how
                 )
             case 4 | 5 if self.commits:
-                with suppress(InvalidInput):  # The branch has not had that commit.
-                    return await history.do(messages.Revert, random.choice(self.commits[-8:]), branch, **how)
+                with suppress(InvalidInput):  # The history judges that.
+                    return await history.revert(random.choice(self.commits[-8:]), branch, **how)
         data = ids.append_column("k", [list(cells.values())])
         return await history.do(
             messages.Attach, branch, "p", random.choice(["attach", "replace"]), data=data, **how
@@ -141,6 +176,18 @@ def run(seed, settings=()):
 def test_promises_hold(seed, caplog):
     run(seed, SHORT_TAILS if seed % 2 else ())
     assert_no_surprises(caplog)
+
+
+@pytest.mark.parametrize("verdict", ["was denied", "was not denied"])
+def test_a_wrong_answer_about_a_whole_commit_is_caught(monkeypatch, verdict):
+    async def careless(*_):
+        if verdict == "was denied":
+            raise InvalidInput("a revert needs its whole commit")
+
+    monkeypatch.setattr(whole_commits, "require", careless)
+    with pytest.raises(AssertionError, match=verdict):
+        for seed in range(8):
+            run(seed)
 
 
 def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):

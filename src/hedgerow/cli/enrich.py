@@ -27,6 +27,7 @@ from hedgerow import (
     HedgerowError,
     InvalidInput,
     Snapshot,
+    SourceChanged,
     Store,
     Unavailable,
 )
@@ -121,7 +122,9 @@ def enrich(
         smoothing=0.05,
         disable=None,
     ) as bar:
-        report = _Crew(run, fn, workers).finish(covered, bar)
+        report = _Crew(run, fn, workers).finish(
+            covered, partial(worker.filled_by, store.session, trunk, producer, keys), bar
+        )
     if as_json:
         echo_json(report)
     else:
@@ -148,15 +151,21 @@ class _Crew:
         """Closing it tells the workers to stop retrying."""
         self._counts = multiprocessing.get_context("spawn").RawArray("q", 3 * size)
         """For each rank, the samples computed and committed, and the proofs of `fn`. They outlast a worker."""
+        self._sent = [multiprocessing.get_context("spawn").RawArray("c", 64) for _ in range(size)]
+        """For each rank, how many it had committed before its last commit, and the op id of that."""
+        self._in_doubt: list[str] = []
         self._work = partial(_work, run, fn, os.getpid(), wanted, self._counts)
         self._size = size
         self._workers: dict[Connection, BaseProcess] = {}
         self._lives: dict[Connection, tuple[int, Life]] = {}
 
-    def finish(self, covered: Callable[[], int], bar: tqdm) -> EnrichmentReport:
-        """What all its workers did. The first error, or SIGTERM, has the others stop cleanly."""
+    def finish(
+        self, covered: Callable[[], int], filled_by: Callable[[str], int], bar: tqdm
+    ) -> EnrichmentReport:
+        """What all its workers did. SIGTERM, or any error but a dead link, has the others stop cleanly."""
         signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         reports: list[EnrichmentReport] = []
+        dead_links: list[SourceChanged] = []
         deaths, signs, done = 0, 0, bar.n  # With no terminal, the bar does not count.
         try:
             for rank in range(self._size):
@@ -173,15 +182,18 @@ class _Crew:
                     pipe for pipe, it in self._workers.items() if pipe in ready or not it.is_alive()
                 ]:
                     outcome, status = self._reap(pipe)
-                    if isinstance(outcome, HedgerowError):
+                    if isinstance(outcome, SourceChanged):
+                        dead_links.append(outcome)
+                    elif isinstance(outcome, HedgerowError):
                         raise outcome
-                    if outcome:
+                    elif outcome:
                         reports.append(outcome)
                     elif (deaths := deaths + 1) > _DEATHS_BESIDES + _DEATHS_PER_WORKER * self._size:
                         raise HedgerowError(f"{deaths} workers in a row died, the last with status {status}")
                     else:
                         bar.write(f"A worker died with status {status}; starting another.", sys.stderr)
                         rank, last = self._lives.pop(pipe)
+                        self._doubt_last_commit(rank)
                         self._start(
                             rank, Life(succeeds=last.name, is_doubted=deaths >= _DEATHS_UNTIL_DOUBTED)
                         )
@@ -193,13 +205,22 @@ class _Crew:
                 process.terminate()
             for pipe in list(self._workers):
                 self._reap(pipe)
-        skipped = min(report.skipped for report in reports)
-        return EnrichmentReport(sum(self._counts[::3]), sum(self._counts[1::3]), skipped)
+        for error in dead_links:
+            raise error
+        committed = sum(self._counts[1::3]) + sum(map(filled_by, self._in_doubt))
+        return EnrichmentReport(sum(self._counts[::3]), committed, min(report.skipped for report in reports))
+
+    def _doubt_last_commit(self, rank: int) -> None:
+        """Its worker has died, and may not have counted it. It may even land yet."""
+        if sent := self._sent[rank].value:
+            before, op_id = sent.decode().split()
+            self._counts[3 * rank + 1], self._sent[rank].value = int(before), b""
+            self._in_doubt.append(op_id)
 
     def _start(self, rank: int, life: Life) -> None:
         context = multiprocessing.get_context("spawn")
         ours, theirs = context.Pipe(duplex=False)
-        process = context.Process(target=self._work, args=(rank, life, theirs))
+        process = context.Process(target=self._work, args=(self._sent[rank], rank, life, theirs))
         process.start()
         self._workers[ours], self._lives[ours] = process, (rank, life)
         theirs.close()
@@ -235,6 +256,7 @@ def _work(
     parent: int,
     wanted: Connection,
     counts: Any,
+    sent: Any,
     rank: int,
     life: Life,
     pipe: Connection,
@@ -243,13 +265,24 @@ def _work(
         for at, count in enumerate(more, 3 * rank):
             counts[at] += count
 
+    def on_commit(op_id: str) -> None:
+        sent.value = f"{counts[3 * rank + 1]} {op_id}".encode()
+
     os.environ["HEDGEROW_RANK"] = str(rank)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent turns Ctrl-C into a clean stop.
     if sys.platform == "linux":
         dying_with_parent(parent)()
     threading.Thread(target=_give_up_with, args=(wanted,), daemon=True).start()
     try:
-        pipe.send(run(fn=_load(fn), progress=progress, life=life, on_proof=partial(progress, 0, 0, 1)))
+        pipe.send(
+            run(
+                fn=_load(fn),
+                progress=progress,
+                on_commit=on_commit,
+                life=life,
+                on_proof=partial(progress, 0, 0, 1),
+            )
+        )
     except HedgerowError as error:
         if isinstance(error, EnrichmentFailed) and error.__cause__:
             print_exception(error.__cause__)

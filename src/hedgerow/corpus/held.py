@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import cached_property
@@ -11,24 +11,20 @@ from itertools import islice
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow import Commit, Store
+from hedgerow import Store
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.places import may_place
 from hedgerow.errors import NotFound
-from hedgerow.service.questions import ListRemoved, NamePayloads, SubsetSources
+from hedgerow.service.questions import ListRemoved, NamePayloads, SubsetSources, TraceRemoved
 
 _IDS_AT_ONCE = 1 << 15
-_FEW = 16
 
 
 class Held:
     def __init__(self, store: Store, branch: str, prefix: str = "") -> None:
         """With a `prefix`, the columns are that producer's keys."""
         self.types: dict[str, pa.DataType] = {}
-        self.rows = self._asked = 0
-        self._lost: dict[str, Commit] = {}
-        self._merged_by: dict[str, Commit | None] = {}
-        self._merged: dict[str, Held] = {}
+        self.rows = 0
         self._forgets_reverted = False
         self._store, self._prefix, self.exists = store, prefix, False
         with suppress(NotFound):
@@ -80,7 +76,11 @@ class Held:
 
     def removed(self, ids: Iterable[str]) -> Iterator[str]:
         """Those whose rows were removed, also before a subset that the branch comes from."""
-        return (sample for _, own in self._removers(ids) for sample in own)
+        own = list(self._listed(ids := list(ids)))
+        yield from own
+        if ids and self._whole:  # A subset has nothing of an id that it leaves out.
+            back = self.among(earlier := list(self._whole.removed(sorted(set(ids).difference(own)))))
+            yield from (sample for sample in earlier if sample not in back)
 
     def all_removed(self) -> Iterator[list[str]]:
         after, none = 0, pa.table({"id": pa.array([], pa.string())})
@@ -89,16 +89,6 @@ class Held:
             yield page["id"].to_pylist()
         for earlier in self._whole.all_removed() if self._whole else ():
             yield list(set(self.removed(earlier)).difference(self._listed(earlier)))
-
-    def _removers(self, ids: Iterable[str]) -> Iterator[tuple[Held, list[str]]]:
-        """The removed ones, with the commit that knows of that. A subset has nothing of an id that it leaves out."""
-        ids = list(ids)
-        if own := list(self._listed(ids)):
-            yield self, own
-        if ids and self._whole:
-            for whole, earlier in self._whole._removers(sorted(set(ids).difference(own))):
-                back = self.among(earlier)
-                yield whole, [sample for sample in earlier if sample not in back]
 
     def _listed(self, ids: Iterable[str], withdrawn: bool = False) -> Iterator[str]:
         for part in _in_parts(ids if self.exists else ()):
@@ -117,111 +107,32 @@ class Held:
 
     def former_columns(self, ids: Iterable[str]) -> set[str]:
         """Those that the branch had before it lost the first and the last of these rows that it has removed."""
-        names = set[str]()
-        for held, removed in self._removers(ids):
-            for sample in {*removed[:1], *removed[-1:]}:
-                if removal := held._last_removal(sample):
-                    names.update(Held(self._store, removal.parents[0]).types)
-        return names
-
-    def removals(self, ids: Iterable[str]) -> dict[str, Commit | None]:
-        """The last removal of each of these rows that was removed, or None where history does not say."""
-        found: dict[str, Commit | None] = {}
-        for held, removed in self._removers(ids):
-            last = held._last_removals(removed)
-            found |= {each: last.get(each) or held._last_removal(each) for each in removed}
-        return found
+        commits = list(self._showing(ids, not self._forgets_reverted))
+        return {name for each in {*commits[:1], *commits[-1:]} for name in Held(self._store, each).types}
 
     def last_seen(self, ids: Collection[str], columns: Sequence[str]) -> dict[str, Cells]:
         """The rows that are there, and as they were those that were removed, each with the columns that place it."""
         rows = self.look_up(ids, [*columns, *may_place(self.types)])
-        removals = self.removals(set(ids) - rows.keys())
-        for before, samples in self.before(removals):
+        for commit, samples in self._showing(set(ids) - rows.keys(), not self._forgets_reverted).items():
+            before = Held(self._store, commit)
             rows |= before.look_up(samples, [*columns, *may_place(before.types)])
-        # Where a merge brought the removal, the row that the branch itself lost counts, unless the fork replaced it.
-        merges = {sample: merge for sample in removals if (merge := self._merge_that_took(sample))}
-        for before, samples in self.before(merges):
-            for sample, row in before.look_up(samples, [*columns, *may_place(before.types)]).items():
-                if row != rows.get(sample) and not self._source_had_the_row(merges[sample], sample):
-                    rows[sample] = row
         return rows
-
-    def _source_had_the_row(self, merge: Commit, sample: str) -> bool:
-        """The one that the target showed before the merge."""
-        target, source = (
-            [each for each in self._store.history(side, sample) if not each.producer]
-            for side in merge.parents
-        )
-        had = {each.commit.id for each in source if each.state != "left out"}
-        return any(each.commit.id in had for each in target if each.state in ("current", "equal"))
-
-    def _merge_that_took(self, sample: str) -> Commit | None:
-        """As far as `removals` has found."""
-        if commit := self._lost.get(sample) or self._merged_by.get(sample):
-            return commit if len(commit.parents) > 1 else None
-        return self._whole._merge_that_took(sample) if self._whole else None
-
-    def before(self, removals: Mapping[str, Commit | None]) -> Iterator[tuple[Held, list[str]]]:
-        """These rows, with what the branch held before each removal."""
-        by_commit: dict[str, list[str]] = {}
-        for sample, removal in removals.items():
-            if removal and removal.parents:
-                by_commit.setdefault(removal.parents[0], []).append(sample)
-        return ((Held(self._store, commit), samples) for commit, samples in by_commit.items())
-
-    def _last_removals(self, ids: list[str]) -> dict[str, Commit]:
-        """The write by which the branch last lost each of many rows, where the latest commits show it."""
-        self._asked += (unknown := len(set(ids) - self._lost.keys()))
-        for commit in islice(self._log, unknown) if self._asked >= _FEW else ():
-            if commit.removed and commit.parents and not commit.is_subset:
-                self._lost = dict.fromkeys(self._rows_lost(commit), commit) | self._lost
-                if self._lost.keys() >= set(ids):
-                    break
-        by_commit: dict[Commit, list[str]] = {}
-        for sample in filter(self._lost.__contains__, ids):
-            by_commit.setdefault(self._lost[sample], []).append(sample)
-        found: dict[str, Commit] = {}
-        for commit, own in by_commit.items():
-            if len(commit.parents) == 1:
-                found |= dict.fromkeys(own, commit)
-                continue
-            with suppress(NotFound):
-                found |= self._source_of(commit)._last_removals(own)
-        return found
-
-    def _source_of(self, merge: Commit) -> Held:
-        if merge.id not in self._merged:
-            self._merged[merge.id] = Held(self._store, merge.parents[1])
-        return self._merged[merge.id]
-
-    def _rows_lost(self, commit: Commit) -> Iterator[str]:
-        lost = pc.field("producer").is_null() & (pc.field("change") == "removed")
-        for batch in self._store.diff(commit.parents[0], commit.id):
-            yield from batch.filter(lost)["id"].to_pylist()
-
-    @cached_property
-    def _log(self) -> Iterator[Commit]:
-        return self._store.log(self._snapshot.id) if self.exists else iter(())
-
-    def _last_removal(self, sample: str) -> Commit | None:
-        """One that took its row. A `remove` may also name a row that is gone already."""
-        origins = list(self._store.history(self._snapshot.id, sample))
-        commits = [each.commit for each in origins if each.is_removal and not each.producer]
-        real = (
-            each for each in commits if not commits[1:] or Held(self._store, each.parents[0]).among([sample])
-        )
-        found = next(real, None)
-        self._merged_by[sample] = next((each.merged_by for each in origins if each.commit == found), None)
-        return found
 
     def removed_payloads(self, ids: Iterable[str]) -> dict[str, bytes]:
         """The digests of the rows that are `withdrawn`. One is empty where history does not say."""
-        removals = self.removals(self.withdrawn(ids))
-        found: dict[str, bytes | None] = dict.fromkeys(removals, b"")
-        writes = {sample: each for sample, each in removals.items() if each and len(each.parents) == 1}
-        for before, samples in self.before(writes):
-            found |= dict.fromkeys(before.among(samples)) | before.payloads(samples)
+        found: dict[str, bytes | None] = dict.fromkeys(self.withdrawn(ids), b"")
+        for commit, samples in self._showing(found, with_reverted=True).items():
+            found |= dict.fromkeys(samples) | Held(self._store, commit).payloads(samples)
         return {sample: each for sample, each in found.items() if each is not None}
+
+    def _showing(self, ids: Iterable[str], with_reverted: bool) -> dict[str, list[str]]:
+        """The removed ones, by the commits that show their last rows."""
+        found: dict[str, list[str]] = {}
+        for part in _in_parts(ids if self.exists else ()):
+            request = TraceRemoved(self._snapshot.id, with_reverted)
+            for row in self._snapshot.session.fetch(request, pa.table({"id": part})).to_pylist():
+                found.setdefault(row["commit"], []).append(row["id"])
+        return found
 
 
 def _in_parts(ids: Iterable[str]) -> Iterator[list[str]]:

@@ -161,6 +161,7 @@ class Pack(NamedTuple):
     nodes: Sequence[Node]
     size_bytes: int
     """Uncompressed."""
+    version: int
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -240,4 +241,6 @@ def decode(name: str, data: Bytes) -> Pack:
             return replace(node, large={number: whole(mask) for number, mask in node.large.items()})
         return node
 
-    return Pack(_Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node), len(data))
+    return Pack(
+        _Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node), len(data), stored.version
+    )

@@ -291,6 +291,7 @@ READS = [
     messages.SampleMissing("x", "p", "k", []),
     messages.MissingAmong("x", "p", "k"),
     questions.ListRemoved("x"),
+    questions.TraceRemoved("x"),
     questions.SubsetSources("x"),
     questions.NamePayloads("x"),
     questions.PastRows("x", ["text"]),

@@ -43,6 +43,8 @@ class Order:
     types: Mapping[str, pa.DataType | str] | None
     progress: Callable[[int, int], object] = lambda computed, committed: None
     """It is told how many more samples there are of each kind."""
+    on_commit: Callable[[str], object] = lambda op_id: None
+    """It is told of each commit before that is sent."""
     life: Life = field(default_factory=Life)
     on_proof: Callable[[], object] = lambda: None
     """It is called if a doubted worker's `fn` works on an earlier success."""

@@ -5,7 +5,7 @@ Each result is committed before `fn` gets the next batch, so a death costs one b
 
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.outcomes import Commit
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.client.enrich import key_types
 from hedgerow.client.enrich.compute import PROBES, Computed, Computer
@@ -79,6 +80,13 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
         order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot, start.known_inputs)
     )
     return _Worker(snapshot, order, job, start).run()
+
+
+def filled_by(session: Session, trunk: str, producer: str, keys: Sequence[str], op_id: str) -> int:
+    """How many samples a worker's commit gave their keys, if it has landed."""
+    if not isinstance(commit := session.call(messages.GetResult(op_id)), Commit):
+        return 0
+    return session.call(protocol.CountFilled(Job(trunk, "", producer, tuple(sorted(keys)), b""), commit.id))
 
 
 def _has_stale(session: Session, scope: Scope, producer: str, keys: tuple[str, ...]) -> bool:
@@ -181,7 +189,10 @@ class _Worker:
         return Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped)
 
     def _without_dead_links(self, batch: protocol.Batch) -> Done:
-        """Those samples fail, and the others are handed back. A worker that reaches no source at all stops."""
+        """Those samples fail, and the others are handed back.
+
+        A worker that reaches no source at all may lack a mount. So it leaves the run to the others, if they get on.
+        """
         request = protocol.ReadGaps(self._job, batch.samples, ["payload"], self._order.batch_bytes)
         gaps, found = self._session.exchange_links(request)
         assert found is not None
@@ -193,7 +204,12 @@ class _Worker:
         self._dead_link = self._dead_link or next(iter(dead.values()), None)
         self._dead_batches += len(dead) == len(found)
         if self._dead_link and self._dead_batches > _MOST_DEAD_BATCHES and not self._computed:
-            raise self._dead_link
+            self._dead_batches, column = 0, key_column(self._job.producer, self._job.keys[0])
+            has_grown = Snapshot.at(self._session, self._job.trunk).count(column) > self._snapshot.count(
+                column
+            )
+            if has_grown and self._link.workers > 1 and not self._computed:
+                raise self._dead_link
         others = np.setdiff1d(found[ADDRESS].to_numpy(), list(dead))
         todo = [*([Samples.of(others)] if len(others) else []), *filter(None, [gaps.rest])]
         return Done(batch.id, todo, failed={address: f"SourceChanged: {it}" for address, it in dead.items()})
@@ -327,6 +343,7 @@ class _Worker:
         request = messages.Attach(
             job.trunk, job.producer, "fill", *read, job.line, reading.tested, **signed(None)
         )
+        self._order.on_commit(request.op_id)
         try:
             commit = self._session.operate(request, result)
         except (InvalidInput, Conflict):  # Another worker may give a key its type at any moment.

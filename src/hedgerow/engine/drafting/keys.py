@@ -155,6 +155,10 @@ class _Join:
         """None if the two clash."""
         self.are_alike = values.type_name(self.ours.values.type) == values.type_name(self.theirs.values.type)
         """Whether equal values have the same name. A null type's differ from those of the types that it stands for."""
+        self.is_untyped = self.policy == "replace" and not (
+            self.are_alike or self.type is None or values.type_name(self.theirs.values.type)
+        )
+        """Whether it replaces typed values by untyped ones. A bare link would name those unlike their twins."""
         self.equal, self.takes_theirs, self.suppressed, self.is_changed, self.is_theirs = np.zeros(
             (5, count), bool
         )
@@ -278,7 +282,7 @@ class _Join:
             self._refuse(np.flatnonzero(restores), "removed")
             stays |= restores
         self.draft.supersede(self.offer.producer, only_if=restores.any())
-        is_known = ours.present | (ours.stored == 0) | follows_detach
+        is_known = ours.present & (stays | (not self.is_untyped)) | (ours.stored == 0) | follows_detach
         self._take(left & ~stays & is_known, ours.links_of_writes(policy))
         found: Mask = left & ~is_known
         return found
@@ -351,6 +355,7 @@ class _Join:
             self.policy,
             np.zeros(len(at), bool),
             not self.is_mended,
+            self.is_untyped,
         )
         ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
         for why, refused in ruled.refusals.items():

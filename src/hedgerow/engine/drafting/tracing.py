@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import row_revisions, withdrawals
@@ -18,7 +20,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history.descent import if_kept, writers_of
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules import questions
-from hedgerow.format.claims import I64, POSITION_BITS, grouped, joined
+from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, grouped, joined
 
 
 class Write(NamedTuple):
@@ -92,8 +94,8 @@ async def had_payload(attempt: Attempt, cells: RowCells, version: Version, at: I
     walk, found = _Walk(attempt, cells, version, at), []
     async for write in walk.writes():
         rows = (await cells.look_up(write.before, write.at)).rows
-        gone = np.flatnonzero(rows == 0)
-        is_open, rows[gone] = rows != 0, (await taken(attempt, cells, write.before, write.at[gone])).rows
+        is_open, gone = rows != 0, write.at[rows == 0]
+        rows[~is_open] = (await taken(attempt, cells, write.before, gone)).found.rows[gone]
         names = (await row_revisions.names_at(cells.engine.segments, rows))[1].tolist()
         has_one = np.array([bool(name) and row_revisions.has_payload(name) for name in names])
         found.append(write.at[has_one])
@@ -102,40 +104,69 @@ async def had_payload(attempt: Attempt, cells: RowCells, version: Version, at: I
     return joined(found)
 
 
-async def taken(attempt: Attempt, cells: RowCells, version: Version, at: I64) -> Found:
+class Lost:
+    """Rows that a version no longer has, each with a commit that shows it."""
+
+    def __init__(self, count: int) -> None:
+        self.found, self.shown_by = Found(*np.zeros((2, count), np.int64)), np.full(count, None, object)
+
+    def put(self, at: I64, found: Found, shown_by: npt.ArrayLike) -> None:
+        self.found.rows[at], self.found.revisions[at], self.shown_by[at] = *found, shown_by
+
+    def copy_from(self, other: "Lost", at: I64) -> None:
+        self.put(at, other.found.take(at), other.shown_by[at])
+
+
+async def taken(attempt: Attempt, cells: RowCells, version: Version, at: I64, by_any: bool = False) -> Lost:
     """The rows that withdrawals took from a version, as they last stood. An id that is not withdrawn has none.
 
-    Of two sides that had both withdrawn an id, the target is asked first.
+    Of two sides that had both withdrawn an id, the target is asked first. `by_any` asks for those last shown instead.
     """
-    walk, result = _Walk(attempt, cells, version, at), np.zeros((2, len(cells.claims.keys)), np.int64)
+    walk, result = _Walk(attempt, cells, version, at), Lost(len(cells.claims.keys))
     while walk.waiting:
         version, which = walk.waiting.pop()
-        found = await cells.look_up(version, which := which[result[0, which] == 0])
-        is_out = await withdrawals.among(cells.engine, version, found, cells.claims.take(which))
+        found = await cells.look_up(version, which := which[result.found.rows[which] == 0])
+        is_out = found.rows == 0
+        if not by_any:
+            is_out = await withdrawals.among(cells.engine, version, found, cells.claims.take(which))
         async for commit, parents, own in walk.makers(which[is_out], found.revisions[is_out]):
             shown = await cells.look_up(parents[0], own)
             lost = own[had_row := shown.rows != 0]
-            if len(parents) > 1:
-                result[:, lost] = await _lost_in_merge(attempt, cells, version, parents, lost)
-            elif commit.reverted:
+            if commit.reverted and not by_any:
                 await walk.go_behind(commit, lost)
             else:
-                result[:, own] = shown
+                result.put(lost, shown.take(np.flatnonzero(had_row)), commit.parents[0])
+            if len(parents) > 1 and len(lost) and not by_any:
+                await _heed_the_source(attempt, cells, version, parents, lost, result)
             walk.waiting += [(parent, own[~had_row]) for parent in reversed(parents) if not had_row.all()]
-    return Found(*result[:, at])
+    return result
 
 
-async def _lost_in_merge(
-    attempt: Attempt, cells: RowCells, merged: Version, parents: list[Version], at: I64
-) -> I64:
-    """The target's rows, but for those that the source had corrected or reverted before it withdrew their ids."""
+async def last_rows(
+    attempt: Attempt, versions: list[Version], ids: pa.Array, with_reverted: bool
+) -> pa.Table:
+    """For each id that the first version which knows it has removed, the commit that shows what was `taken`."""
+    cells = RowCells(attempt.engine, claim_ids(attempt.engine.store.secret, ids))
+    unknown, commits = np.arange(len(ids)), np.full(len(ids), None, object)
+    for version in versions:
+        found = await cells.look_up(version, unknown)
+        at = unknown[(found.rows == 0) & (found.revisions != 0)]
+        for by_any in sorted({False, with_reverted}):
+            lost = await taken(attempt, cells, version, at, by_any)
+            commits[at] = lost.shown_by[at]
+            at = at[lost.found.rows[at] == 0]
+        unknown = unknown[(found.rows | found.revisions) == 0]
+    return pa.table({"id": ids, "commit": pa.array(commits, pa.string())}).drop_null()
+
+
+async def _heed_the_source(
+    attempt: Attempt, cells: RowCells, merged: Version, parents: list[Version], at: I64, ours: Lost
+) -> None:
+    """A merge took these rows. Those that its source had corrected or reverted before it withdrew them give way."""
     engine, (target, source) = cells.engine, parents
-    if not len(at):
-        return np.zeros((2, 0), np.int64)
-    ours, theirs = await cells.look_up(target, at), await taken(attempt, cells, source, at)
-    steps = [(await row_revisions.read(engine, side)).steps for side in (theirs, ours)]
+    theirs = await taken(attempt, cells, source, at)
+    steps = [(await row_revisions.read(engine, side.found.take(at))).steps for side in (theirs, ours)]
     is_corrected = await ask_steps(questions.has_superseded, steps[0], steps[1], len(at)) != 0
     removed = await ask_times(cells, questions.removals_of_content, merged, target, at)
     withdrawn = joined(removed[time] for time in await withdrawals.not_by_reverts(engine, removed))
-    is_reverted = np.isin(at, np.setdiff1d(joined(removed.values()), withdrawn))
-    return np.where(is_corrected | is_reverted, theirs, ours)
+    ours.copy_from(theirs, np.union1d(at[is_corrected], np.setdiff1d(joined(removed.values()), withdrawn)))

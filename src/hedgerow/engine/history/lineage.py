@@ -17,8 +17,21 @@ def is_subset(commit: StoredCommit) -> bool:
 
 async def landmarks(engine: Engine, commit_id: Pointer) -> AsyncGenerator[StoredCommit, None]:
     """This commit and a few of its first parents, which have all its subsets and name all its lines between them."""
+    async with aclosing(_landmarks(engine, commit_id)) as found:
+        async for _, commit in found:
+            yield commit
+
+
+async def subsets(engine: Engine, head: Pointer) -> list[Pointer]:
+    """Those that a commit is or comes from, nearest first."""
+    return [commit_id async for commit_id, commit in _landmarks(engine, head) if is_subset(commit)]
+
+
+async def _landmarks(
+    engine: Engine, commit_id: Pointer
+) -> AsyncGenerator[tuple[Pointer, StoredCommit], None]:
     while commit_id:
-        yield (commit := await engine.commits.get(commit_id))
+        yield commit_id, (commit := await engine.commits.get(commit_id))
         if not commit.forks:
             commit_id = commit.parents[0] if is_subset(commit) else ""
             continue

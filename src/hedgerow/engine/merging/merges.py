@@ -32,7 +32,7 @@ from hedgerow.engine.drafting.draft import Draft, Source, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.links import meetings
-from hedgerow.engine.merging import bulk, left_out, renewals, spare_bases
+from hedgerow.engine.merging import bulk, left_out, old_subsets, renewals, spare_bases
 from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, reverted, union
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.merge_rules import Policy
@@ -208,6 +208,7 @@ class _Planner:
         self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
         planned_anew = await self._take_all(of_rows, self._take_rows)
         await withdrawing.merge_unrevised(draft, self._source, difference, self._policy)
+        await old_subsets.bring_withdrawals(draft, self._source, self._policy)
         self._rows_are_joined = not (draft.conflicts.total or draft.clashes)
         await moves.carry(draft)
         for number, part in list(self._parts.items()):

@@ -14,6 +14,7 @@ union, needs no base, and ends the same in any order:
 | Content stands | if it has a live put, and no removal of it is in force. | 2 |
 | A put | supersedes what stands, and restores every removal of its content that it knows. | 2 |
 | Its name | comes from its content and from what it supersedes and restores. | 4 |
+| An untyped replacement | is named as if it had the type of what it replaces. | 4, 7 |
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
 | A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
@@ -157,6 +158,8 @@ class Occasion(NamedTuple):
     time: int
     salt: bytes
     name: Namer = name_of
+    is_untyped: bool = False
+    """Whether it writes values whose type is open, and could be that of those which they replace."""
 
 
 def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -203,7 +206,7 @@ def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> C
         return "withdrawn"
     if if_removed == "refuse" and cell.keeping_out(content):
         return "removed"
-    return _put(cell, content, 0 if policy == "undo" else now.time, now.name, is_plain=policy == "attach")
+    return _put(cell, content, 0 if policy == "undo" else now.time, now, is_plain=policy == "attach")
 
 
 def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -214,7 +217,7 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
         return objection
     preferred = (side := ours if policy == "into" else theirs).content
     if preferred and not (len(both.standing) == 1 and are_equal(both.content, preferred)):
-        return _put(both, preferred, 0, now.name, is_plain=False)
+        return _put(both, preferred, 0, now, is_plain=False)
     for content in () if preferred else both.standing:
         both = _remove(both, content, now, side.is_withdrawn())
     return both
@@ -281,7 +284,7 @@ def _late(cell: Cell, name: bytes, removal: Removal) -> list[bytes]:
     ]
 
 
-def _put(cell: Cell, content: bytes, time: int, namer: Namer, is_plain: bool) -> Cell:
+def _put(cell: Cell, content: bytes, time: int, now: Occasion, is_plain: bool) -> Cell:
     restores, contents, over = [], {content}, set[bytes]().union(*cell.standing.values())
     for name, removal in cell.removals.items():
         if are_equal(content, removal.content):
@@ -292,7 +295,8 @@ def _put(cell: Cell, content: bytes, time: int, namer: Namer, is_plain: bool) ->
             over.add(name)
     restores.sort()
     is_first = not (over or restores or cell.has_superseded(content)) and (is_plain or cell == EMPTY)
-    name = content if is_first else namer(content, over, restores)
+    typed = content + cell.content[len(content) :] if now.is_untyped and cell.content else content
+    name = content if is_first else now.name(typed, over, restores)
     return Cell({**cell.puts, name: Put(content, time, tuple(restores))}, cell.removals, cell.past | over)
 
 

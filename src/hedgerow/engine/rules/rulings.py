@@ -68,12 +68,13 @@ def rule(
     policy: Policy,
     is_merged: Mask,
     is_linked: bool = False,
+    is_untyped: bool = False,
 ) -> Rulings:
     """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
     outcomes, encoded = np.zeros(len(is_merged), np.int64), np.empty(len(is_merged), object)
-    salt = os.urandom(NAME_BYTES)
+    now = Occasion(NOW, os.urandom(NAME_BYTES), is_untyped=is_untyped)
     for merges, at in grouped(is_merged.astype(np.int64)):
-        work = partial(_rule_one, "merge" if merges else policy, salt, is_linked)
+        work = partial(_rule_one, "merge" if merges else policy, now, is_linked)
         outcomes[at], encoded[at] = for_each(work, ours, theirs, at, len(is_merged))
     refusals = {_REFUSALS[why - 1]: at for why, at in grouped(outcomes >> _FACTS) if why}
     refusals = dict(sorted(refusals.items(), key=lambda item: item[1][0]))
@@ -129,9 +130,9 @@ def _build(work: Work, sides: list[list[Step]], inputs: Sequence[Any], name: Nam
 
 
 def _rule_one(
-    policy: Policy, salt: bytes, is_linked: bool, mine: Cell, other: Cell, name: Namer
+    policy: Policy, now: Occasion, is_linked: bool, mine: Cell, other: Cell, name: Namer
 ) -> tuple[int, bytes]:
-    cell, offered, why = merge_rules.rule(mine, other, policy, Occasion(NOW, salt, name)), other.content, 0
+    cell, offered, why = merge_rules.rule(mine, other, policy, now._replace(name=name)), other.content, 0
     if isinstance(cell, str):
         cell, offered, why = mine, None, _REFUSALS.index(cell) + 1
     content = cell.content

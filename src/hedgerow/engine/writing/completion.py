@@ -139,5 +139,5 @@ async def _starting_rows(draft: Draft, claims: Claims, restores: bool) -> I64:
             (draft.target, np.flatnonzero((rows == 0) & (ours.revisions != 0))),
             *past.recalled,
         ):
-            rows[at] = (await tracing.taken(draft.attempt, cells, version, at)).rows
+            rows[at] = (await tracing.taken(draft.attempt, cells, version, at)).found.rows[at]
     return rows
