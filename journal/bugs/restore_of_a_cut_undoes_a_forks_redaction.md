@@ -8,6 +8,6 @@
 
 **Cause.** After a merge, `Held.last_seen` always takes the target's row. The engine takes the source's if that corrected it.
 
-**Fix.** The trunk's row counts only if the fork's history lacks its write. That mirrors `tracing._lost_in_merge` in the importer: a request that asks the engine for the row would rule the kind out.
+**Fix.** At first the importer mirrored the engine's rule. It still took words from a reverted cut, and from a reverted restore. Now it asks the engine for the row, by `TraceRemoved`.
 
 **Test.** `tests/corpus/test_corpus_restoring_a_forks_cut.py`. [The script](scripts/restore_of_a_cut_undoes_a_forks_redaction.py) first showed it.

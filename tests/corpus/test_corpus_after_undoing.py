@@ -27,9 +27,7 @@ def test_a_cut_is_imported_after_a_revert_as_into_a_new_branch(lab, column):
     assert ours.get(column) == new[column]
 
 
-@pytest.mark.parametrize("few", [0, 16])
-def test_a_restored_cut_keeps_its_redaction(lab, monkeypatch, few):
-    monkeypatch.setattr("hedgerow.corpus.held._FEW", few)
+def test_a_restored_cut_keeps_its_redaction(lab):
     load_cut(lab, {"text": "secret"}, {"text": "two"})
     lab.store.create_branch("consent", "main").remove(["a"])
     load_cut(lab, {"text": "redacted"}, {"text": "two"}, replace=True)
