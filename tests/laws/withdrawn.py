@@ -105,7 +105,9 @@ def renewed(merge, side, other, place):
     known, certainties = lineage(side), []
     for revert in lineage(other) - known if may_be_withdrawn(side, place) else ():
         later = standing(other, place) - revert.withdrawals
-        for undone in () if any_sure(later) or not revises(revert, place) else undone_by(revert):
+        for undone in (
+            undone_by(revert) if revert.undone and revises(revert, place) and not any_sure(later) else ()
+        ):
             ended = standing(side, place) & brought(undone, place)
             if undone in known or (undone.parents[1] in known and side is merge.parents[0]):
                 ended &= held_apart(side, undone, place, revert)

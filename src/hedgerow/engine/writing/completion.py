@@ -34,7 +34,7 @@ async def completed(
 ) -> AsyncIterator[tuple[pa.Table, Claims]]:
     """The whole rows with their claims, in parts that each make a segment."""
     segments = draft.engine.segments
-    starts = await _starting_rows(draft, claims, restores)
+    starts = await starting_rows(draft, claims, restores)
     entries = await segments.entries(distinct(starts[starts != 0] >> POSITION_BITS).tolist())
     stored = dict(zip(entries, await map_limited(segments.row_columns, entries.values()), strict=True))
     # A segment gives all its rows all its columns, so rows that carry different ones are stored apart.
@@ -128,7 +128,7 @@ def _is_carried(draft: Draft, name: str, column: pa.Array) -> bool:
     return column.null_count < len(column) or type is None or values.unify(type, column.type) is not None
 
 
-async def _starting_rows(draft: Draft, claims: Claims, restores: bool) -> I64:
+async def starting_rows(draft: Draft, claims: Claims, restores: bool) -> I64:
     """For each id the row that is held, or else, if it `restores`, the one that a withdrawal took, or else 0."""
     cells = RowCells(draft.engine, claims)
     ours = await cells.look_up(draft.target, np.arange(len(claims.keys)))
