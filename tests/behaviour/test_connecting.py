@@ -5,13 +5,14 @@ import os
 import socketserver
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, nullcontext, suppress
 
 import pytest
 
 import hedgerow
 from hedgerow.client.http import nodes, remote
 from hedgerow.cluster.settings import secrets
+from hedgerow.service import wire
 from hedgerow.service.messages import GetRef
 
 
@@ -83,6 +84,39 @@ def test_a_node_that_is_not_trusted_never_gets_the_token(tmp_path, flaw):
         finally:
             server.shutdown()
     assert not any(received)
+
+
+@pytest.mark.parametrize("is_one_sound", [False, True])
+def test_bad_certificates_refuse_a_call_only_if_no_node_is_left(tmp_path, monkeypatch, is_one_sound):
+    ours, theirs = (secrets.create(tmp_path / name, []) for name in ("ours", "theirs"))
+    shown, body = [theirs, theirs, ours if is_one_sound else theirs], wire.encode(None, None)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            context = shown.pop(0).server_context()
+            with suppress(OSError), context.wrap_socket(self.request, server_side=True) as connection:
+                connection.recv(1 << 16)
+                connection.sendall(
+                    b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%b"
+                    % (len(body), body)
+                )
+                while connection.recv(1 << 16):
+                    pass
+
+    monkeypatch.setattr(nodes, "SILENCE_SECONDS", 60)
+    monkeypatch.setattr(nodes, "HASTY_SECONDS", 60)
+    monkeypatch.setattr(nodes, "_CHECK_SECONDS", 600)
+    with ExitStack() as stack:
+        servers = [stack.enter_context(socketserver.TCPServer(("127.0.0.1", 0), Handler)) for _ in shown]
+        for server in servers:
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+        hosts = ",".join(f"127.0.0.1:{each.server_address[1]}" for each in servers)
+        with nullcontext() if is_one_sound else pytest.raises(hedgerow.Unauthorized, match="is not trusted"):
+            assert (
+                hedgerow.connect(f"hedgerow://{hosts}", "secret", ca_file=ours.ca_path).result("op") is None
+            )
+    assert not shown
 
 
 @pytest.mark.parametrize("number", [errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP, errno.ENOENT])

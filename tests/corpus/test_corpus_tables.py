@@ -277,3 +277,13 @@ def test_options_name_columns_that_have_capitals_and_spaces(lab, spell):
     assert rows["u"]["payload"] == wav(2000, 0.25)
     attach_file(lab.store, lab.folder / "t.csv", "main", "p", id_column=sample)
     assert lab.rows()["u"]["p/cue_in"] == 0.25
+
+
+def test_quotes_around_a_bare_carriage_return_are_not_taken_for_text(lab):
+    with pytest.raises(InvalidInput, match="use --quoting or --no-quoting"):
+        lab.load({"t.tsv": 'id\ttext\na\t"x\ry"\nb\tz\n'}, "t.tsv")
+    assert lab.load({}, "t.tsv", quoting=True)["a"] == {"text": "x\ry"}
+
+
+def test_minus_zero_is_a_float_as_arrow_writes_it(lab):
+    assert repr(lab.load({"t.csv": "id,n\na,-0\nb,2\n"}, "t.csv")["a"]["n"]) == "-0.0"

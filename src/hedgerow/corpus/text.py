@@ -366,13 +366,13 @@ def _is_even(sample: list[str], dialect: Dialect) -> bool:
 def has_csv_quoting(path: Path, separator: str, options: Options) -> bool | None:
     """Whether a CSV writer saved this file: every quote is where one would put it, and some were needed.
 
-    None if only cells that some writers quote have them: DuckDB those with a `#`, and Excel those with a comma.
+    None if only cells that some writers quote have them: as for a `#`, a comma or a bare CR.
     None too if many quotes are a writer's and some are not, as in a file that was torn or appended to.
     """
     with _open(path, options) as file:  # most files have none, which whole blocks show more quickly
         if not any('"' in block for block in iter(lambda: file.read(1 << 20), "")):
             return False
-    needed, strays, usual, marks = 0, 0, set[bool](), "#," if separator == "\t" else "#"
+    needed, strays, usual, marks = 0, 0, set[bool](), "#\r," if separator == "\t" else "#\r"
     for line in _raw_lines(path, options):
         for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
             if _QUOTED_CELL.fullmatch(cell):

@@ -47,6 +47,8 @@ class Node:
     nodes: "Nodes"
     calls: set[object] = field(default_factory=set)
     is_down: bool = False
+    is_trusted: bool | None = None
+    """None until it has answered, or shown a bad certificate."""
     failed_at: float = -inf
     refused_at: float = -inf
     timed_out_at: float = -inf
@@ -146,7 +148,7 @@ class Nodes:
 
     def note_answer(self, node: Node, status: int) -> None:
         self._timeout_factor = 1
-        node.is_down = False
+        node.is_down, node.is_trusted = False, True
         if status == HTTPStatus.SERVICE_UNAVAILABLE:
             node.refused_at = monotonic()
 
@@ -167,6 +169,9 @@ class Nodes:
         if all(each.is_down for each in self.all.values()):  # Retired ones of the URL may be back.
             with self._learning:
                 self.all = {it: self._unchecked(it) for it in self._given} | self.all
+
+    def may_trust_any(self) -> bool:
+        return any(node.is_trusted or not node.is_down for node in self.all.values())
 
     def _cheapest(self, failed: Node | None) -> Node:
         nodes = list(self.all.values())

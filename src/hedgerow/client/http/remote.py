@@ -73,11 +73,13 @@ class Remote:
         except BaseException as error:
             if connection:
                 connection.close()
-            if isinstance(error, ssl.SSLCertVerificationError):
-                raise Unauthorized(f"{host} is not trusted ({error.verify_message}): {_CA_HINT}") from None
             if not isinstance(error, OSError):
                 raise
             nodes.note_failure(node, error)
+            if isinstance(error, ssl.SSLCertVerificationError):
+                node.is_trusted = False
+                refusal = Unreached if nodes.may_trust_any() else Unauthorized
+                raise refusal(f"{host} is not trusted ({error.verify_message}): {_CA_HINT}") from None
             hung_up = (
                 connection and isinstance(error, ConnectionError) and not isinstance(error, ForeignReply)
             )
