@@ -13,6 +13,7 @@ from faults import failed_syncs, injections, network, thin_disks, trial
 from faults.client import Target
 from faults.clusters import IsolatedCluster, LoopbackCluster
 from faults.loads import Loads, judge
+from faults.upheavals import REBUILD, SOON_DEAD
 
 Command = Callable[..., Any]
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -102,8 +103,8 @@ def run(
     """Start a cluster in a new FOLDER, inject faults under load, and check the record."""
     if loopback and nodes not in (3, 5):
         raise click.ClickException("--loopback takes 3 or 5 nodes")
-    if loopback + upheavals + bool(zones) > 1:
-        raise click.ClickException("give only one of --loopback, --upheavals and --zones")
+    if loopback and (upheavals or zones):
+        raise click.ClickException("--loopback takes neither --upheavals nor --zones")
     if not loopback:
         if not network.available():
             raise click.ClickException("this user cannot make network namespaces; try --loopback")
@@ -115,7 +116,7 @@ def run(
     cluster = (
         LoopbackCluster(home, nodes)
         if loopback
-        else IsolatedCluster(home, nodes, zones or nodes, spares * upheavals)
+        else IsolatedCluster(home, nodes, zones or nodes, spares * upheavals, SOON_DEAD * (REBUILD in only))
     )
     with contextlib.closing(cluster):
         verdict, summary = trial.run(cluster, folder, only, upheavals, **load)

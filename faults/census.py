@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from faults import fragments
@@ -12,6 +12,8 @@ from hedgerow.storage.coding.pieces import Cut
 MOST_COST = 2.2
 LARGE_BYTES = 1 << 20
 LEAST_CODED_ZONES = 5
+MOST_SKEW = 2
+LEAST_COMPARED = 100
 SHOWN = 3
 
 
@@ -21,10 +23,16 @@ class Census:
         self._zones = set[int]()
         self.held = defaultdict[str, list[tuple[int, Fragment]]](list)
         """By name, the sound fragments, each with its zone."""
+        self.whose: Mapping[str, str] = {}
+        self.noted_lost = set[str]()
+        self._counts = dict[tuple[int, Path], int]()
         for zone, data in disks:
             self._zones.add(zone)
+            self._counts[zone, data] = 0
+            self.noted_lost.update(path.name for path in data.glob("repair/lost/*"))
             for fragment in filter(Fragment.is_sound, fragments.on_disk(data)):
                 self.held[fragment.name].append((zone, fragment))
+                self._counts[zone, data] += 1
         self._minority = (len(self._zones) - 1) // 2
         self.readable = {name for name in self.held if self._survives(name, ())}
 
@@ -32,12 +40,18 @@ class Census:
         left = {(it.k, it.number) for zone, it in self.held[name] if zone not in lost}
         return any(count >= k for k, count in Counter(k for k, _ in left).items())
 
-    def at_risk(self) -> set[str]:
-        """The objects that some minority would take with it."""
+    def unreadable(self) -> set[str]:
+        return (self.held.keys() | self.noted_lost) - self.readable
+
+    def at_risk(self, failures: int | None = None, damaged: Collection[int] = ()) -> set[str]:
+        """The objects that some minority, or so many zones, would take along. The `damaged` zones are among them."""
+        if (more := (self._minority if failures is None else failures) - len(damaged)) < 0:
+            return set()
 
         def worst_losses(name: str) -> Iterator[tuple[int, ...]]:
             holders = {zone for zone, _ in self.held[name]}
-            losses = itertools.combinations(holders, min(self._minority, len(holders)))
+            others = holders.difference(damaged)
+            losses = ((*damaged, *it) for it in itertools.combinations(others, min(more, len(others))))
             kinds = {(it.k, it.number if it.k > 1 else zone) for zone, it in self.held[name]}
             are_alike = len(self.held[name]) == len(holders) == len(kinds) and len(dict(kinds)) == 1
             return itertools.islice(losses, 1 if are_alike else None)
@@ -73,17 +87,31 @@ class Census:
             found.append(f"promise 6: large objects take {self.cost():.2f} times their size")
         return found
 
-    def blame(self, promise: int, names: Collection[str], what: str) -> list[str]:
-        some = {
-            f"{name} {self._kind(name)}": sorted((zone, it.k, it.number) for zone, it in self.held[name])
-            for name in sorted(names)[:SHOWN]
-        }
-        return [f"promise {promise}: {len(names)} objects {what}. By zone, k and number: {some}"] * bool(
-            names
+    def unevenness(self) -> list[str]:
+        """Each zone is due as many fragments as any other, and its machines share them."""
+        sizes, of_a_zone = (
+            Counter(zone for zone, _ in self._counts),
+            sum(self._counts.values()) / len(self._zones),
         )
+        return [
+            f"{data} holds {count} fragments, and is due {due:.0f}"
+            for (zone, data), count in self._counts.items()
+            if (due := of_a_zone / sizes[zone]) >= LEAST_COMPARED
+            and not due / MOST_SKEW <= count <= due * MOST_SKEW
+        ]
 
-    def _kind(self, name: str) -> str:
-        return next((repr(it.body[:16]) for _, it in self.held[name] if not it.number), "")
+    def blame(self, promise: int, names: Collection[str], what: str) -> list[str]:
+        return [f"promise {promise}: {self.describe(names, what)}"] if names else []
+
+    def describe(self, names: Collection[str], what: str) -> str:
+        whose = Counter(self.whose[name] for name in names if name in self.whose)
+        some = "; ".join(map(self.account_of, sorted(names)[:SHOWN]))
+        return f"{len(names)} objects {what}: {dict(whose)}. By zone, k and number: {some}"
+
+    def account_of(self, name: str) -> str:
+        held = self.held.get(name, [])
+        start = next((repr(it.body[:16]) for _, it in held if not it.number), "")
+        return f"{name} {start} {self.whose.get(name, '')} {sorted((zone, it.k, it.number) for zone, it in held)}"
 
     def __str__(self) -> str:
         by_k = Counter(max(it.k for _, it in self.held[name]) for name in self.readable)

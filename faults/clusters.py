@@ -41,6 +41,8 @@ class Cluster(ABC):
         self.folder = folder
         self.nodes = list(range(1, size + 1))
         self.zones = zones or (5 if size == 5 else 3)
+        self.declared = {node: 1 + (node - 1) % self.zones for node in self.nodes if self.zones < size}
+        """Each node's zone, if some share one."""
 
     @property
     def minority(self) -> int:
@@ -64,9 +66,11 @@ class Cluster(ABC):
     def members(self) -> Target:
         return self.target
 
+    def zone(self, node: int) -> int:
+        return self.declared.get(node, node)
+
     def disks(self) -> list[tuple[int, Path]]:
-        """Each node's zone, which has the number of its first node, and its folder."""
-        return [(self.nodes[at % self.zones], self.data(node)) for at, node in enumerate(self.nodes)]
+        return [(self.zone(node), self.data(node)) for node in self.nodes]
 
     def start_all(self) -> None:
         for node in self.nodes:
@@ -160,7 +164,9 @@ def _url(places: Iterable[int]) -> str:
 class IsolatedCluster(Cluster):
     """Nodes set up as on separate machines: each has its own address, secrets and disk, which is in memory."""
 
-    def __init__(self, folder: Path, size: int, zones: int | None = None, spares: int = 0) -> None:
+    def __init__(
+        self, folder: Path, size: int, zones: int | None = None, spares: int = 0, settings: str = ""
+    ) -> None:
         """Clients call the `spares` too, so that a machine is asked before it has joined and after it has left."""
         super().__init__(folder, size, zones)
         self.network = Network(size + spares)
@@ -168,6 +174,7 @@ class IsolatedCluster(Cluster):
         declared = ("--zones", self.zones) if self.zones < size else ()
         options = (*declared, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT)
         _hedgerow("cluster", "init", folder, *map(address, self.nodes), *options)
+        (file := folder / "cluster.toml").write_text(settings + file.read_text())
         url, secrets = _url(self._places), folder / "secrets"
         self.target = Target(url, (secrets / "admin.token").read_text().strip(), str(secrets / "ca.pem"))
         self._groups: dict[int, int] = {}

@@ -68,6 +68,7 @@ class Nemesis:
         self._deck: list[str] = []
         self._fragile = self._rng.sample(cluster.nodes, cluster.minority)
         self.episodes: list[Episode] = []
+        self.spoilt: set[str] = set()
 
     def run(self) -> None:
         for node in self._cluster.nodes:

@@ -85,6 +85,10 @@ class Call(msgspec.Struct, omit_defaults=True):
         return self.reply is not None and self.reply.error != NO_ANSWER
 
     @property
+    def is_cycles_merge(self) -> bool:
+        return self.request.kind == "merge" and self.request.ref.endswith("/bulk/main") and self.answered
+
+    @property
     def is_denied(self) -> bool:
         """A revert of a commit that the branch has not had whole. That answer is not saved, so the op id stays free."""
         return self.request.kind == "revert" and self.reply is not None and self.reply.error == "InvalidInput"

@@ -29,7 +29,7 @@ class Verdict:
         """The spans between acknowledged merges into the bulk trunk."""
         acknowledged: dict[str | None, float] = {}
         for call in self.calls:
-            if call.request.kind == "merge" and call.request.ref.endswith("/bulk/main") and call.answered:
+            if call.is_cycles_merge:
                 acknowledged.setdefault(call.request.op_id, call.end)
         return list(itertools.pairwise(sorted(acknowledged.values())))
 

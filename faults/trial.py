@@ -5,13 +5,14 @@ import math
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 import hedgerow
-from faults import upheavals
+from faults import pace, provenance, upheavals
 from faults.census import Census
 from faults.clusters import Cluster, IsolatedCluster, Stalled
 from faults.holds import logged_holds
@@ -25,7 +26,7 @@ WARM_UP_S = 3.0
 BETWEEN_LOOKS_S = 2.0
 SEVERAL = "several at once or in a row"
 UNSEEN = ("flip objects", "truncate objects", "delete objects")
-"""Damage that `status` may not know of before a `check`."""
+"""Damage that `status` may not know of before a `check`. Its node counts as one of the failures."""
 
 
 class Summary(msgspec.Struct):
@@ -36,6 +37,7 @@ class Summary(msgspec.Struct):
     failures: list[str] = []
     holds: list[str] = []
     censuses: list[str] = []
+    merge_p99s: list[float] = []  # during changes of machines
 
     def add(self, other: "Summary") -> None:
         for mine, theirs in ((self.faults, other.faults), (self.aims, other.aims)):
@@ -45,16 +47,17 @@ class Summary(msgspec.Struct):
         self.failures += other.failures
         self.holds += other.holds
         self.censuses += other.censuses
+        self.merge_p99s += other.merge_p99s
 
     def slow(self) -> list[str]:
-        """The kinds of fault on a single node that stopped merges for too long."""
+        """The kinds of fault on a single node, and of upheaval, that held up merges for too long."""
         return [
             kind
             for kind, gaps in self.gaps.items()
-            if kind not in (SEVERAL, MAJORITY, *PAIRS, *upheavals.KINDS)
+            if kind not in (SEVERAL, MAJORITY, *PAIRS)
             and not kind.startswith("restart")
-            and max(gaps) > GAP_LIMIT_S
-        ]
+            and max(gaps) > GAP_LIMIT_S + pace.RECOVERY_S * (kind == pace.AMID)
+        ] + ["merge p99"] * (max(self.merge_p99s, default=0) > pace.P99_LIMIT_S)
 
     def __str__(self) -> str:
         lines = [f"{'fault':32}{'made':>6}{'timed':>7}{'median gap':>12}{'longest':>9}"]
@@ -63,9 +66,8 @@ class Summary(msgspec.Struct):
             timing = f"{len(gaps):7}{gaps[len(gaps) // 2]:10.2f} s{gaps[-1]:7.2f} s" if gaps else ""
             lines.append(f"{kind:32}{self.faults.get(kind, ''):>6}{timing}")
         lines.append(f"{sum(self.faults.values())} faults, aimed at {self.aims}; {self.calls} calls")
-        lines.append(
-            f"{len(self.failures)} failures; gaps over {GAP_LIMIT_S} s with one node down: {self.slow()}"
-        )
+        lines += [f"merge p99 while machines changed, with no fault: {it:.2f} s" for it in self.merge_p99s]
+        lines.append(f"{len(self.failures)} failures; too slow: {self.slow()}")
         lines += [f"{len(self.holds)} holds of the journal's loop", *(f"  {hold}" for hold in self.holds)]
         return "\n".join(lines + self.censuses)
 
@@ -95,30 +97,49 @@ def _longest_gaps(episodes: list[Episode], gaps: list[tuple[float, float]]) -> l
 
 def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> Summary:
     faults, aims, longest = defaultdict[str, int](int), defaultdict[str, int](int), defaultdict(list)
-    for episode, gap in zip(episodes, _longest_gaps(episodes, verdict.gaps()), strict=True):
+    gaps = defaultdict(list)
+    for kind, start, end in pace.sorted_gaps(episodes, verdict.gaps()):
+        gaps[kind].append((start, end))
+    for episode, gap in zip(episodes, _longest_gaps(episodes, gaps.pop("", [])), strict=True):
         for fault in episode.faults:
             faults[fault.kind] += 1
             aims[fault.aim] += 1
         longest[episode.name or (episode.faults[0].kind if len(episode.faults) == 1 else SEVERAL)].append(gap)
+    longest.update({kind: [*filter(None, _longest_gaps(episodes, gaps[kind]))] for kind in gaps})
     failures = stalls + verdict.violations + verdict.errors
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
 
-def _unprotected(cluster: Cluster) -> tuple[Census, set[str]]:
-    """What is at risk in two looks at the disks, since one may catch a put half way."""
-    at_risk = Census(cluster.disks()).at_risk()
+def _unprotected(cluster: Cluster, episodes: list[Episode], has_stalled: bool) -> tuple[Census, set[str]]:
+    """What would not survive the failures that `status` allows, in two looks, since one may catch a put half way."""
+
+    def allowed() -> int:
+        spare: int | None = cluster.target.status()["spare_failures"] if has_stalled else cluster.minority
+        return -1 if spare is None else spare
+
+    damaged = {cluster.zone(it.node) for each in episodes for it in each.faults if it.kind in UNSEEN}
+    at_risk = Census(cluster.disks()).at_risk(allowed(), damaged)
     time.sleep(BETWEEN_LOOKS_S * bool(at_risk))
-    census = Census(cluster.disks())
-    return census, at_risk & census.at_risk()
+    failures, census = allowed(), Census(cluster.disks())
+    return census, at_risk & census.at_risk(failures, damaged)
 
 
-def _settled(cluster: Cluster) -> tuple[Census, list[str]]:
+def _identify(cluster: Cluster, census: Census, spoilt: Collection[str], file: Path) -> list[str]:
+    """Finds out whose each short object is. A collection would remove the evidence."""
+    found = provenance.ask(cluster.folder, short := census.at_risk() | census.unreadable())
+    census.whose = {name: found[name] + ", and spoilt by this test" * (name in spoilt) for name in short}
+    file.write_text("".join(census.account_of(name) + "\n" for name in sorted(short)))
+    return [census.describe(short, f"are in {file.name}")] if short else []
+
+
+def _settled(cluster: Cluster) -> tuple[Census, Census]:
+    """The last two looks."""
     deadline, census = time.monotonic() + REPAIR_LIMIT_S, Census(cluster.disks())
     while True:
         time.sleep(BETWEEN_LOOKS_S)
         earlier, census = census, Census(cluster.disks())
-        if not (violations := census.violations(earlier)) or time.monotonic() > deadline:
-            return census, violations
+        if not census.violations(earlier) or time.monotonic() > deadline:
+            return earlier, census
 
 
 def _explain_remnants(cluster: Cluster, census: Census) -> list[str]:
@@ -163,15 +184,19 @@ def run(
                 stalls.append(str(error))
             timeline = {"unix_minus_monotonic": time.time() - time.monotonic(), "episodes": nemesis.episodes}
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
-    unchecked, at_risk = _unprotected(cluster)  # The inquest's `check` has them repaired.
+    # The inquest's `check` has them repaired.
+    unchecked, at_risk = _unprotected(cluster, nemesis.episodes, bool(stalls))
+    short = _identify(cluster, unchecked, nemesis.spoilt, folder / "short-after-the-load.txt")
     verdict = loads.judge(cluster.members())
-    census, violations = _settled(cluster)
-    verdict.violations += violations + _explain_remnants(cluster, census)
-    if not stalls and not any(it.kind in UNSEEN for each in nemesis.episodes for it in each.faults):
-        kept = at_risk & census.readable
-        verdict.violations += unchecked.blame(1, kept, "were at risk while `status` said that none was")
+    earlier, census = _settled(cluster)
+    short += _identify(cluster, census, nemesis.spoilt, folder / "short-at-the-end.txt")
+    verdict.violations += census.violations(earlier) + _explain_remnants(cluster, census)
+    kept = at_risk & census.readable
+    verdict.violations += unchecked.blame(1, kept, "were at risk while `status` said that none was")
+    verdict.violations += census.unevenness() if with_upheavals else []
     summary = _summarise(nemesis.episodes, verdict, stalls)
-    summary.censuses = [str(census)]
+    summary.censuses = [*short, str(census)]
+    summary.merge_p99s = pace.merge_p99(nemesis.episodes, verdict.calls)
     summary.holds = logged_holds(cluster.folder)
     (folder / "summary.json").write_bytes(msgspec.json.encode(summary))
     if summary.failures:

@@ -13,19 +13,23 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import hedgerow
-from faults import fragments, injections, mix_ups
+from faults import fragments, injections, mix_ups, provenance
 from faults.census import Census
 from faults.clusters import HEDGEROW, RECOVERY_LIMIT_S, IsolatedCluster, Stalled
 from faults.loads import Loads
 from faults.nemesis import RESTART, Episode, Fault, Nemesis
 from faults.network import address
 
-ADD, RETIRE, REPLACE = "add", "retire", "replace"
+CHANGES = ADD, RETIRE, REPLACE = "add", "retire", "replace"
 LOSS_IN_MOVE, LOSS_IN_REPAIR, LOSS_IN_COLLECTION = (
     f"lose a minority in a {work}" for work in ("move", "repair", "collection")
 )
 SPOIL = "spoil a minority's fragments"
 KINDS = (ADD, RETIRE, REPLACE, LOSS_IN_MOVE, LOSS_IN_REPAIR, LOSS_IN_COLLECTION, SPOIL)
+REBUILD = "rebuild for the dead"
+"""It must be asked for, since its setting would change every other kind."""
+SOON_DEAD = "dead_after_minutes = 0.25\n"
+EVERY_KIND = (*KINDS, REBUILD)
 LEAST_NODES = 3
 SPOILT_OBJECTS = 150
 LIKELIER = ("kill", "pause", "cut from peers", "empty disk", "old disk")
@@ -41,13 +45,13 @@ class Upheavals(Nemesis):
         self._read_back = loads.read_back
         passing = [kind for kind in self._injections if kind not in {*injections.LASTING, *mix_ups.MIX_UPS}]
         self._kinds = [kind for kind in only if kind in passing] or [*passing, *2 * LIKELIER]
-        self._upheavals = [kind for kind in only if kind in KINDS] or KINDS
+        self._upheavals = [kind for kind in only if kind in EVERY_KIND] or KINDS
 
     def _strike(self, episode: Episode) -> None:
         self._deck = self._deck or self._rng.sample(self._upheavals, len(self._upheavals))
         kind = self._deck.pop()
         resizes = {ADD: self._add} if self._vacant_hosts() else {}
-        resizes |= {RETIRE: self._retire} if len(self._cluster.nodes) > LEAST_NODES else {}
+        resizes |= {RETIRE: self._retire} if len(self._cluster.nodes) > self._least_nodes() else {}
         resizes = resizes or {REPLACE: self._replace}
         possible = self._rng.choice(list(resizes))
         episode.name = possible if kind in (ADD, RETIRE) and kind not in resizes else kind
@@ -59,8 +63,12 @@ class Upheavals(Nemesis):
             LOSS_IN_REPAIR: self._lose_in_repair,
             LOSS_IN_COLLECTION: self._lose_in_collection,
             SPOIL: self._spoil,
+            REBUILD: self._rebuild,
         }
         strikes[episode.name](episode)
+
+    def _least_nodes(self) -> int:
+        return self._cluster.zones if self._cluster.declared else LEAST_NODES
 
     def _vacant_hosts(self) -> list[int]:
         """`add` names a machine after its host, and a successor elsewhere may still have that name."""
@@ -71,13 +79,30 @@ class Upheavals(Nemesis):
         return self._rng.sample(nodes, self._rng.choice((most, self._rng.randint(1, most))))
 
     def _minority_with(self, failed: Sequence[int] = ()) -> list[int]:
-        others = [node for node in self._cluster.nodes if node not in failed]
-        return [*failed, *self._rng.sample(others, max(self._cluster.minority - len(failed), 0))]
+        """These come first, and then the rest of a largest minority of the zones."""
+        cluster = self._cluster
+        zones = list(dict.fromkeys(map(cluster.zone, failed)))
+        others = sorted(set(map(cluster.zone, cluster.nodes)).difference(zones))
+        zones += self._rng.sample(others, max(cluster.minority - len(zones), 0))
+        rest = [node for node in cluster.nodes if node not in failed]
+        return [*failed, *(node for zone in zones for node in rest if cluster.zone(node) == zone)]
+
+    def _dispensable(self) -> list[int]:
+        """Up to a minority, which leaves three machines, and one in each declared zone."""
+        cluster = self._cluster
+        shuffled = self._rng.sample(cluster.nodes, len(cluster.nodes)) if cluster.declared else []
+        kept = {cluster.zone(node): node for node in shuffled}.values()
+        most = min(len(cluster.nodes) - self._least_nodes(), cluster.minority)
+        return self._some([node for node in cluster.nodes if node not in kept], most) if most else []
 
     def _add(self, episode: Episode, trouble: Trouble) -> None:
         new = self._some(vacant := self._vacant_hosts(), len(vacant))
+        command = [ADD, *map(address, new)]
+        if self._cluster.declared:
+            self._cluster.declared |= dict.fromkeys(new, zone := self._rng.randint(1, self._cluster.zones))
+            command += ["--zone", f"zone{zone}"]
         with self._changing(episode, ADD, new):
-            self._command(command := [ADD, *map(address, new)], "--no-wait")
+            self._command(command, "--no-wait")
             for node in new:
                 self._cluster.install(node, address(node))
             trouble(episode, self._minority_with())
@@ -85,10 +110,11 @@ class Upheavals(Nemesis):
 
     def _retire(self, episode: Episode, trouble: Trouble) -> None:
         cluster, rng = self._cluster, self._rng
-        leaving = self._some(cluster.nodes, min(len(cluster.nodes) - LEAST_NODES, cluster.minority))
-        if rng.random() < 0.5 and (leader := cluster.leader()) and leader not in leaving:
-            leaving[0] = leader
-        cluster.zones -= len(leaving)
+        leaving = self._dispensable()
+        if not cluster.declared:
+            if rng.random() < 0.5 and (leader := cluster.leader()) and leader not in leaving:
+                leaving[0] = leader
+            cluster.zones -= len(leaving)
         dead = leaving[: cluster.minority - 1] if rng.random() < 0.3 else []
         with self._changing(episode, RETIRE, leaving):
             self._destroy(episode, dead)
@@ -106,6 +132,8 @@ class Upheavals(Nemesis):
             for node in dead:
                 name = cluster.name(node)
                 heirs.append(self._rng.choice([node, *(it for it in cluster.vacant() if it not in dead)][:2]))
+                if cluster.declared:
+                    cluster.declared[heirs[-1]] = cluster.zone(node)
                 commands.append([REPLACE, name, "--host", address(heirs[-1])])
                 self._command(commands[-1], "--no-wait")
                 cluster.nodes.remove(node)
@@ -120,7 +148,7 @@ class Upheavals(Nemesis):
         yield
         for change in changes:
             change.lifted = time.monotonic()
-        cluster.zones = len(cluster.nodes)
+        cluster.zones = len(set(map(cluster.zone, cluster.nodes)))
         struck, after = {fault.node for fault in episode.faults}, self._restarts()
         for node in cluster.nodes:
             if node in nodes or node not in before:
@@ -214,6 +242,31 @@ class Upheavals(Nemesis):
         time.sleep(self._rng.uniform(0, 3))
         self._lose(episode, self._minority_with(), "any" if collection.done() else "collection")
 
+    def _rebuild(self, episode: Episode) -> None:
+        """With no operator, the living must come to survive as many failures as all did."""
+        cluster, dead = self._cluster, self._dispensable()
+
+        def has_settled(with_dead: int) -> bool:
+            status = cluster.target.status()
+            states = [report["membership"] for report in status["nodes"]]
+            return status.get("move") == "" and states.count("dead") == with_dead
+
+        self._destroy(episode, dead)
+        self._await("the dead were not made good", lambda: has_settled(len(dead)))
+        living = [(cluster.zone(node), cluster.data(node)) for node in cluster.nodes if node not in dead]
+        short = Census(living).at_risk(cluster.minority)
+        whose = provenance.ask(cluster.folder, short)
+        # A put that was half way then may be published by now, so the disks are read again.
+        if short := {
+            name
+            for name in short & Census(living).at_risk(cluster.minority)
+            if whose[name].startswith((provenance.CONFIRMED, provenance.UNKNOWN))
+        }:
+            raise Stalled(f"the rebuild for {dead} left {len(short)} objects short, such as {min(short)}")
+        for node in dead:
+            cluster.start(node)
+        self._await("the dead were not taken back", lambda: has_settled(0))
+
     def _spoil(self, episode: Episode) -> None:
         """Each of some objects is left with the least that decodes. `check` must then have it mended."""
         cluster, rng = self._cluster, self._rng
@@ -221,6 +274,7 @@ class Upheavals(Nemesis):
         census = Census(cluster.disks())
         safe = sorted(census.readable - census.at_risk(), key=lambda it: census.held[it][0][1].object_bytes)
         for name in sorted({*safe[-SPOILT_OBJECTS:], *rng.choices(safe, k=SPOILT_OBJECTS)}):
+            self.spoilt.add(name)
             held = [fragment for _, fragment in census.held[name]]
             for fragment in rng.sample(held, cluster.minority):
                 fragments.spoil(fragment, rng.choice(held), rng)

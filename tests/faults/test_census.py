@@ -69,3 +69,17 @@ def test_a_spoilt_fragment_does_not_count(tmp_path, size, seed):
     [victim], [sibling] = (fragments.on_disk(tmp_path / node) for node in "01")
     fragments.spoil(victim, sibling, random.Random(seed))
     assert census(tmp_path).at_risk() == {victim.name}
+
+
+def test_unseen_damage_excuses_only_its_own_node(tmp_path):
+    put(tmp_path, CODED)
+    shutil.rmtree(tmp_path / "1")
+    assert not census(tmp_path).at_risk(damaged=[1]) and not census(tmp_path).at_risk(failures=1)
+    assert census(tmp_path).at_risk(damaged=[0])
+
+
+def test_a_machine_without_its_share_is_found(tmp_path, monkeypatch):
+    monkeypatch.setattr("faults.census.LEAST_COMPARED", 0)
+    put(tmp_path, CODED)
+    [found] = census(tmp_path).unevenness()
+    assert "4 holds 0 fragments" in found

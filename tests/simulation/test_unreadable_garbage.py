@@ -12,6 +12,7 @@ from replica_world import simulate
 from test_partial_listings import Refs
 from world import START
 
+from faults import provenance
 from hedgerow.api.access import OWNER
 from hedgerow.collect import check, counts, epochs, full, sparing
 from hedgerow.collect.published import is_garbage
@@ -22,6 +23,7 @@ from hedgerow.index.shard import Shard
 from hedgerow.service import messages
 from hedgerow.service.registry import serve
 from hedgerow.storage.coding.keys import name_of
+from hedgerow.storage.objects import object_name
 from hedgerow.storage.refs import Life
 
 
@@ -136,3 +138,18 @@ def test_a_cold_start_does_not_spare_a_part_that_confirmed_rows_name():
         assert not (await store.collect()).spared and not store.held(store.part)
 
     run(story, spares_whole_epochs=False)
+
+
+def test_the_fault_test_can_tell_whose_an_object_is():
+    async def story(world, store):
+        async def standing(name):
+            return (await provenance.standings(store.engine, [name]))[name]
+
+        torn = object_name((await epochs.current(store.engine.refs)).epoch, b"torn")
+        assert (await standing(store.part)).startswith(provenance.CONFIRMED)
+        assert (await standing(torn)).startswith(provenance.UNDECIDED)
+        await store.throw_away()
+        assert await standing(store.part) == provenance.COLLECTED + ", and spared after a cold start"
+        assert (await standing(torn)).startswith(provenance.TORN)
+
+    run(story)
