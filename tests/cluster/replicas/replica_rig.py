@@ -24,6 +24,8 @@ from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import object_name
 from hedgerow.util.tasks import abandon
 
+TURNS_TO_START = 3
+"""Of the loop. No process starts in fewer."""
 ALONE = first_map(Cluster([Node("a", "a", "a", "", ports_from(7000), 1)], "", False))
 
 
@@ -93,6 +95,8 @@ class Rig:
     async def start(self, names=None, keeper=True, **handlers):
         for name in names.split() if names else [node.name for node in self.cluster.nodes]:
             await self.stop(name)
+            for _ in range(TURNS_TO_START):
+                await asyncio.sleep(0)
             node = self.cluster.node(name)
             listener = await serve(
                 self.cluster, node, "blobs", blob_handlers(self.new_peers(node)) | handlers
@@ -106,14 +110,6 @@ class Rig:
             keeper.cancel()
             await asyncio.wait([keeper])
             await listener.close()
-            await self._seen_to_close(f"blobs on {name}")
-
-    async def _seen_to_close(self, label):
-        """A process takes long to start again. Here it could be back within one turn, before its callers knew."""
-        links = [link for peers in self._peers for link in peers._links.values() if link._label == label]
-        async with asyncio.timeout(10):
-            while any(link._connection for link in links):
-                await asyncio.sleep(0)
 
     async def close(self):
         await asyncio.gather(*map(self.stop, list(self._running)))
@@ -166,6 +162,9 @@ class Rig:
     async def moved(self):
         await eventually(lambda: asyncio.sleep(0, len(self.stored.map.layouts) == 1))
         await self.peers.live.fresh()
+
+    async def emptied(self, node):
+        await eventually(lambda: asyncio.to_thread(lambda: not self.held(node)))
 
     async def settled(self, names=()):
         """Wait until every running node is whole, and each object is with its owners and nobody else."""

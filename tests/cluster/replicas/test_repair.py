@@ -233,6 +233,8 @@ async def test_copies_move_when_machines_change_and_stay_readable(rig, before, a
     for node in set(after.split()) - set(before.split()):
         await rig.start(node)
     await rig.moved()
+    for node in retire:
+        await rig.emptied(node)
     await rig.stop(" ".join(retire))
     await rig.settled(stored)
     assert not reader.done(), reader.exception()
@@ -254,6 +256,7 @@ async def test_a_retiring_machine_keeps_its_copies_until_they_are_taken(rig):
     assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
     await rig.start("a2")
     await rig.moved()
+    await rig.emptied("a1")
     assert rig.held("a2") == set(stored)
 
 

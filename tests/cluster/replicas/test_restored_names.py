@@ -44,6 +44,7 @@ async def test_a_retiring_machine_keeps_them_until_its_heir_has_them(rig, monkey
     await rig.objects.put_mark(RESTORED)
 
     await rig.moved()
+    await rig.emptied("a1")
     assert rig.held("a2") == set(stored)
 
 
@@ -75,6 +76,7 @@ async def test_a_retiring_machine_that_missed_a_deletion_is_let_go(rig, monkeypa
     await rig.start()
 
     await rig.moved()
+    await rig.emptied("a1")
     assert rig.held("a2") == missed
 
 
