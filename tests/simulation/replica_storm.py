@@ -45,6 +45,8 @@ def spoil(machine, key, kept):
 class Storm:
     """Any machines may stop or be cut off. Only a minority of zones have lost data and are not yet whole again."""
 
+    denial = Lost
+
     def __init__(self, world, faults=FAULTS, sizes=(100,), operate=lambda _: asyncio.sleep(0)):
         self.faults, self.losses, self.sizes, self.operate = faults, LOSSES, sizes, operate
         self.world, self.random = world, world.random
@@ -76,8 +78,11 @@ class Storm:
         await asyncio.sleep(1)
         await self.until(operating.done, 300)
         operating.result()
-        await self.until(lambda: not (self.away or self.harmed or self.rotten) and world.has_moved())
+        await self.recover()
         await self.finish()
+
+    async def recover(self):
+        await self.until(lambda: not (self.away or self.harmed or self.rotten) and self.world.has_moved())
 
     async def until(self, check, seconds=120):
         await self.world.until(lambda: self.check() or check(), seconds)
@@ -112,14 +117,16 @@ class Storm:
         try:
             if await machine.objects.get(name) != data:
                 self.denied.append(name)
-        except Lost:
+        except self.denial:
             self.denied += [name] * (name in self.acknowledged)
         except Unavailable:
             pass
 
     def strike(self, machine):
         until = self.world.loop.now + self.random.choice([0.3, 2, 8, 15])
-        fault = self.random.choice(self.faults)
+        self.inflict(machine, self.random.choice(self.faults), until)
+
+    def inflict(self, machine, fault, until):
         if fault == "pause":
             machine.paused_until = until
         elif fault == "cut":
@@ -220,24 +227,27 @@ class Storm:
             self.broken = error
 
     def check(self):
-        """Each object survives the loss of any f zones, of which those that lost data and still say so are some."""
         if self.broken:
             raise self.broken
-        machines, held = self.machines, defaultdict(set)
+        machines = self.machines
         self.away &= set(machines)
         self.harmed = {it for it in self.harmed & set(machines) if it in self.away or self.owns_up(it)}
         self.rotten = {
             it: rot for it, rot in self.rotten.items() if it in machines and self.is_rotten(it, *rot)
         }
-        excused = self.excused()
-        for machine in machines:
+        self.check_copies()
+        if self.denied:
+            raise Broken(f"{self.denied[0]} was called absent or lost")
+
+    def check_copies(self):
+        """Each object survives the loss of any f zones, of which those that lost data and still say so are some."""
+        excused, held = self.excused(), defaultdict(set)
+        for machine in self.machines:
             for key in machine.held_keys() if machine.node.zone not in excused else ():
                 held[name_of(key)].add((machine.node.zone, held_of(key)))
         for name in self.acknowledged:
             if not survives(frozenset(held[name]), self.world.map.f - len(excused)):
                 raise Broken(f"{name} is only at {sorted(held[name])} at {self.world.loop.now:.1f} s")
-        if self.denied:
-            raise Broken(f"{self.denied[0]} was called absent or lost")
 
     def is_settled(self):
         """Whether every machine is well, and has just what a put would give it now."""

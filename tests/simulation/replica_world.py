@@ -13,7 +13,7 @@ from pathlib import Path
 from unittest.mock import patch
 from zlib import crc32
 
-from world import SimulatedLoop
+from world import SimulatedLoop, in_this_thread
 
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map, machine_of
@@ -62,7 +62,7 @@ class Machine:
         blobs, front, keeping = processes = [Peers(self.world, self) for _ in range(3)]
         self.handlers = blob_handlers(blobs)
         self.objects = open_objects(self.world.cluster, self.node, front)
-        self.spawn(keep(keeping, self.world.is_unpublished, self.world.is_garbage, self.world.roll))
+        self.spawn(self.world.keep(self, keeping))
         for peers, mean_seconds in zip(processes, (self.world.map_lag, self.world.map_lag, 0.5), strict=True):
             self.spawn(self._follow(peers.live, mean_seconds))
 
@@ -128,14 +128,15 @@ class Journal:
         self._world, self._machine = world, machine
 
     async def read(self, known):
-        return await self._call(self._world.stored.read, known)
+        return await self.call(self._world.stored.read, known)
 
     async def swap(self, new):
-        return await self._call(self._world.stored.swap, new)
+        return await self.call(self._world.stored.swap, new)
 
-    async def _call(self, method, map):
+    async def call(self, method, *arguments):
         await self._travel()
-        before, answer = self._world.map, await method(map)
+        before, answer = self._world.map, method(*arguments)
+        answer = await answer if asyncio.iscoroutine(answer) else answer
         if self._world.map is not before:
             self._world.watch()
         await self._travel()
@@ -161,7 +162,7 @@ class Peers:
 
     def start(self, node, role, method, body):
         reply = self._world.loop.create_future()
-        self._world.spawn(self._carry(self._world.machines[node.id], method, joined(body), reply))
+        self._world.spawn(self._carry(self._world.machine(node.id), method, joined(body), reply))
         return reply
 
     def is_suspect(self, node, role):
@@ -221,7 +222,7 @@ class World:
     def __init__(self, seed, names, folder, is_coded):
         self.random = random.Random(seed)
         self.loop = SimulatedLoop()
-        self.folder, self.machines = folder, {}
+        self.folder, self.machines, self.patches = folder, {}, ExitStack()
         for name in names.split():
             self.make_machine(name)
         first = first_map(self.cluster)
@@ -247,6 +248,16 @@ class World:
     def map(self):
         return self.stored.map
 
+    def patch(self, target, name, value):
+        self.patches.enter_context(patch.object(target, name, value))
+
+    def machine(self, id):
+        """One that a command has just recorded is there, and switched off."""
+        return self.machines.get(id) or self.make_machine(id)
+
+    def keep(self, machine, peers):
+        return keep(peers, self.is_unpublished, self.is_garbage, self.roll)
+
     async def is_unpublished(self, name):
         return name in self.riding or await self.is_garbage(name)
 
@@ -260,6 +271,10 @@ class World:
     def stranded(self):
         return max(it.disk.progress().stranded for it in self.machines.values() if it.handlers)
 
+    def accept_loss(self):
+        reports = (it.disk.progress() for it in self.machines.values() if it.handlers)
+        self.change(changes.forfeited, next(it.loss for it in reports if it.stranded))
+
     def room(self, objects):
         machine = self.machines.get(objects.path.parent.name)
         if machine and machine.capacity_bytes:
@@ -267,7 +282,7 @@ class World:
         return 1 << 40
 
     def make_machine(self, name):
-        node = Node(name, name, name[0], str(self.folder / name), ports_from(7000), 1)
+        node = Node(name, name.partition("+")[0], name[0], str(self.folder / name), ports_from(7000), 1)
         self.machines[name] = Machine(self, node)
         self.cluster = Cluster([it.node for it in self.machines.values()], "", False, zones_are_declared=True)
         return self.machines[name]
@@ -362,9 +377,15 @@ def simulate(seed, names, story, settings=(), is_coded=False):
             seed, names, Path(stack.enter_context(tempfile.TemporaryDirectory(dir=memory))), is_coded
         )
         for target, name, value in [
-            *((module, "monotonic", world.loop.time) for module in (time, keeper, load, writing)),
-            *((random, name, getattr(world.random, name)) for name in ("random", "gauss", "sample")),
-            (os, "urandom", world.random.randbytes),
+            *(
+                in_this_thread(module, "monotonic", world.loop.time)
+                for module in (time, keeper, load, writing)
+            ),
+            *(
+                in_this_thread(random, name, getattr(world.random, name))
+                for name in ("random", "gauss", "sample")
+            ),
+            in_this_thread(os, "urandom", world.random.randbytes),
             (keeper, "thread_time", lambda: 0),
             (Catalog, "_stamp", stamp_of_contents),
             (writes, "write_and_close", world.write),
@@ -378,12 +399,13 @@ def simulate(seed, names, story, settings=(), is_coded=False):
             stack.enter_context(patch.object(target, name, value))
 
         stack.enter_context(patch.object(keeper.logger, "warning", partial(note_surprise, world)))
+        stack.enter_context(world.patches)
 
         async def run():
             try:
                 return await story(world)
             finally:
-                for machine in world.machines.values():
+                for machine in list(world.machines.values()):
                     with suppress(Exception):
                         await machine.crash()
 

@@ -143,7 +143,7 @@ def test_an_operator_can_give_it_up():
         _, _, dead, others = await strand(world, 40)
         world.replace(dead.node.id, dead.node.id + "2")
         await world.until(world.stranded)
-        world.change(changes.forfeited)
+        world.accept_loss()
         await end_move(world)
         with pytest.raises(Absent):
             await others[-1].objects.get(NEVER_PUT)

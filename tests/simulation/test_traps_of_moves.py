@@ -331,7 +331,7 @@ def test_an_object_that_only_replaced_machines_could_complete_is_lost_once_an_op
         await world.until(world.stranded, 60)
         await asyncio.sleep(60)
         assert world.stranded() == 1 and not world.has_moved()
-        world.change(changes.forfeited)
+        world.accept_loss()
         await asyncio.sleep(2 * world.map_lag + 0.1)
         with pytest.raises(Lost):
             await world.machines[new].objects.get(name)

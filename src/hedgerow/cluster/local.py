@@ -267,10 +267,20 @@ class Local:
 
     def pids(self) -> dict[str, int]:
         if not self._description.exists():
-            return {}
+            return self._found_running()
         described = json.loads(self._description.read_text())
         removed: dict[str, int] = described.get("removed", {})
         return removed | {node["name"]: node["pid"] for node in described["nodes"]}
+
+    def _found_running(self) -> dict[str, int]:
+        """Those that `up` started, and so write to their logs here."""
+        found = {}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                log = (process / "fd/1").readlink()
+                if log.parent == self.folder and self.is_running(log.stem, int(process.name)):
+                    found[log.stem] = int(process.name)
+        return found
 
     def describe(self, pids: dict[str, int]) -> dict[str, Any]:
         """A node whose entry was removed stays in it while it runs, so that `down` stops it."""
@@ -342,6 +352,8 @@ class Local:
                 threading.Thread(target=process.wait, daemon=True).start()  # leaves no zombie
                 self._spawned[node.name] = process
                 pids[node.name] = process.pid
+                self._write_description(pids)
+            if nodes and not self.runs_here():
                 self._write_description(pids)
 
     async def _await_serving(self, nodes: list[Node], timeout_s: float) -> str | None:

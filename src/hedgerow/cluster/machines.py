@@ -6,10 +6,11 @@ import os
 import re
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from time import monotonic
+from zlib import crc32
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +27,7 @@ from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings import config, ports
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.storage import byte_locks
 from hedgerow.util.tasks import retry
 
 _POLL_SECONDS = 0.5
@@ -68,7 +70,8 @@ class Machines:
     async def add(self, hosts: Sequence[str], count: int = 0, zone: str | None = None) -> None:
         """The `hosts`, or else `count` nodes on this machine."""
         draw = partial(self._draw_local, count, zone) if count else partial(self._draw, hosts, zone)
-        with self._unfinished(f"add {count} {zone} {sorted(hosts)}", draw) as noted:
+        command = f"add {count} {zone} {sorted(hosts)}"
+        with self._alone(command) if count else nullcontext(), self._unfinished(command, draw) as noted:
             # One of an interrupted run's hosts may have been retired since.
             new = noted + (
                 self._draw(rest, zone) if (rest := sorted({*hosts} - {it.host for it in noted})) else []
@@ -88,37 +91,28 @@ class Machines:
         map = self._live.map
         if unknown := set(names) - {it.name for it in map.machines}:
             raise self._unknown(min(unknown))
-        ids = {it.id for it in map.machines if it.name in names and it.stays}
-
-        def retire(map: Map, may_lower_f: bool = may_lower_f) -> Map:
-            staying = [it.id for it in map.machines if it.id in ids and it.stays]
-            return changes.reshaped(map, retire=staying, may_lower_f=may_lower_f) if staying else map
-
-        if (after := retire(map, may_lower_f=True)).layout.since != map.layout.since:
+        ids = [it.id for it in map.machines if it.name in names and it.state != "retired"]
+        answers = await asyncio.gather(*(self._survey.is_up(self._live.node(id)) for id in ids))
+        silent = [id for id, is_up in zip(ids, answers, strict=True) if not is_up]
+        after = changes.dismissed(map, ids, silent, may_lower_f=True)
+        if any(it.state == "retiring" and it.id in ids and it not in map.machines for it in after.machines):
             await self._require_safe(map, after)
-        await self._record(retire)
+        await self._record(lambda map: changes.dismissed(map, ids, silent, may_lower_f=may_lower_f))
         for it in map.machines:
             if it.id in ids and it.state == "joining" and it.succeeds:
                 self._say(
                     f"The replacement of {it.name} is cancelled. To retire {it.name} itself, run this again."
                 )
-        map = self._live.map
-        leaving = [
-            self._live.node(it.id) for it in map.machines if it.name in names and it.state == "retiring"
-        ]
-        answers = await asyncio.gather(*(self._survey.is_up(node) for node in leaving))
-        if dead := [node.id for node, is_up in zip(leaving, answers, strict=True) if not is_up]:
-            await self._require_safe(map, map)
-            await self._record(lambda map: changes.given_up(map, dead))
         await self._finish()
 
     async def accept_loss(self, confirm: Callable[[str], object]) -> None:
         """End a move that holds on to objects which only its leavers could complete. `confirm` may raise."""
-        if not (count := await self._survey.stranded(map := self._live.map)):
+        count, loss = await self._survey.stranded(map := self._live.map)
+        if not count:
             raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
         names = ", ".join(it.name for it in map.machines if it.state == "retiring")
         await asyncio.to_thread(confirm, f"{count:,} or more objects will be lost for good with {names}.")
-        if not await self._live.commit(changes.forfeited(map)):
+        if not await self._live.commit(changes.forfeited(map, loss)):
             raise Unavailable("the cluster has changed meanwhile, so nothing was given up")
         await self._finish()
         self._say("Run `hedgerow check` to see what is missing.")
@@ -200,6 +194,21 @@ class Machines:
             if old.succeeds in self._live.nodes and host == node.host
             else _new(old.name, host, node.ports["front"])
         )
+
+    @contextmanager
+    def _alone(self, command: str) -> Iterator[None]:
+        """A second run would take the first one's machines for its own, and report them as added."""
+        descriptor, own = os.open(self._local.folder, os.O_RDONLY), byte_locks.Range(crc32(command.encode()))
+        try:
+            with ports.locked(self._local.folder):
+                if byte_locks.held(descriptor, own):
+                    raise InvalidInput(
+                        "the same command is still running. To add more nodes, wait until it ends"
+                    )
+                byte_locks.try_lock(descriptor, own, shared=True)
+            yield
+        finally:
+            os.close(descriptor)
 
     @contextmanager
     def _unfinished(

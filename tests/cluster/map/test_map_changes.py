@@ -93,13 +93,13 @@ def test_the_stored_form_never_changes():
     layout = Layout.of(2, 0, 1, ["a", "b"], [["b"], ["a"]])
     map = Map(3, (Machine("a", "n", "h", 1, "z"),), False, ("a",), (Share(1, ("a",)),), (layout,), 4)
     assert map.encode() == (
-        b"\x8b\xa7version\x03\xa8machines\x91\x8c\xa2id\xa1a\xa4name\xa1n\xa4host\xa1h\xa4port\x01\xa4zone\xa1z"
+        b"\x8c\xa7version\x03\xa8machines\x91\x8c\xa2id\xa1a\xa4name\xa1n\xa4host\xa1h\xa4port\x01\xa4zone\xa1z"
         b"\xa7storage\xc3\xa5state\xa6active\xa8succeeds\xa0\xaeis_for_journal\xc2\xabis_given_up\xc2"
         b"\xaais_excused\xc2\xb4may_have_last_copies\xc2"
         b"\xb2zones_are_declared\xc2\xa6voters\x91\xa1a\xa5index\x91\x82\xa5slots\x01\xa7holders\x91\xa1a"
         b"\xa7layouts\x91\x86\xa5since\x02\xa1f\x00\xa1k\x01\xa8machines\x92\xa1a\xa1b\xa5width\x01"
         b"\xa5cells\xc4\x04\x01\x00\x00\x00\xa9watermark\x04\xa6origin\xa0\xabvoters_term\x00\xaanext_index\x90"
-        b"\xabpassed_over\x90"
+        b"\xabpassed_over\x90\xa9forfeited\x82\xa5names\x90\xa6digest\xc4\x00"
     )
 
 

@@ -4,7 +4,7 @@ import pytest
 from map_rig import grown, machine, settled, zoned
 
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.room import Room
+from hedgerow.cluster.map.room import Room, _shares
 from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.node.status import NodeReport, spare_failures
 
@@ -55,6 +55,48 @@ def test_but_a_second_retirement_needs_room_of_its_own():
     before = changes.reshaped(grown(6), retire=["m5"])
     after = changes.reshaped(before, retire=["m4"], may_lower_f=True)
     assert "no room" in objection(before, after, conditions(before, Room(700, 300)))
+
+
+def midway(map, done, disk_bytes):
+    """With 10,000 bytes of audio, of which this share has moved."""
+    old, new = (_shares(it) for it in map.layouts)
+    stored = {id: int(10_000 * ((1 - done) * old.get(id, 0) + done * new.get(id, 0))) for id in map.zones()}
+    return {id: Condition(True, True, Room(it, max(disk_bytes - it, 0))) for id, it in stored.items()}
+
+
+@pytest.mark.parametrize("done", [0, 0.5, 1])
+@pytest.mark.parametrize(
+    ("first", "second", "needed"),
+    [(lambda: grown(7), "m5", 4000), (lambda: zoned(9, 3), "m3", 10_000)],
+)
+def test_a_second_change_needs_room_for_both_however_far_the_first_has_come(first, second, needed, done):
+    """Meanwhile the audio may be overestimated by the ratio of the two codes' costs."""
+    before = changes.reshaped(first(), retire=["m6"], may_lower_f=True)
+    after = changes.reshaped(before, retire=[second])
+    assert "no room" in objection(before, after, midway(before, done, int(needed / 0.91)))
+    assert (
+        objection(before, after, midway(before, done, int(needed / 0.89 * (1 if done == 1 else 1.2)))) is None
+    )
+
+
+@pytest.mark.parametrize("done", [0, 0.5, 1])
+def test_an_addition_can_be_taken_back_on_disks_that_had_room_before(done):
+    before = changes.reshaped(grown(3), [machine(3), machine(4)])
+    after = changes.reshaped(before, retire=["m3", "m4"], may_lower_f=True)
+    assert objection(before, after, midway(before, done, 11_300)) is None
+
+
+def test_an_emptied_machine_needs_room_for_what_it_has_yet_to_rebuild():
+    after = changes.reshaped(before := grown(6), retire=["m5"])
+    found = conditions(before, Room(1000, 1000)) | {"m0": Condition(False, True, Room(0, 1200))}
+    assert "no room for the data on m0." in objection(before, after, found)
+
+
+def test_objects_are_not_coded_while_a_machine_lacks_the_codec():
+    found = conditions(before := grown(3)) | {"m1": Condition(True, True, can_code=False)}
+    four, five = (changes.reshaped(before, [machine(at) for at in range(3, count)]) for count in (4, 5))
+    assert objection(before, four, found) is None and not changes.needs_codec(four)
+    assert "m1 cannot code" in objection(before, five, found) and changes.needs_codec(five)
 
 
 def test_a_dead_machine_that_is_back_takes_no_puts_yet_and_so_allows_no_failure():

@@ -18,7 +18,7 @@ DELAY = 1800
 
 
 class World:
-    def __init__(self, map, free=10_000):
+    def __init__(self, map, free=10_000, keeps_zones=False):
         self.free = free
         cluster, self.now, self.leads = cluster_file(3), 0, True
         self.live = LiveMap(cluster, cluster.nodes[0], map, MemorySource(map))
@@ -28,6 +28,7 @@ class World:
             lambda node: asyncio.sleep(0, node.id not in self.silent),
             self.conditions,
             DELAY,
+            keeps_zones,
         )
 
     async def conditions(self):
@@ -170,3 +171,17 @@ def test_a_voter_without_storage_gets_its_vote_back_and_so_does_its_successor():
     for map in first, dead:
         replaced = changes.admitted(changes.succeeded(map, "m0", machine(6)), ["m6"])
         assert set(replaced.wanted_voters()) == {"m1", "m2", "m6"}
+
+
+@pytest.mark.parametrize("history", ["upgraded", "upgraded and grown", "asked for", "born so", "three zones"])
+def test_only_the_five_default_zones_that_an_earlier_upgrade_kept_are_parted(history):
+    dealt = 3 if history == "three zones" else 5
+    first = map_of(cluster_file(7, extra=lambda at: f'zone = "zone{at % dealt + 1}"'), declared=True)
+    map = changes.coded_from_the_start(first) if history == "born so" else settled(changes.reshaped(first))
+    if history == "upgraded and grown":
+        map = settled(changes.reshaped(map, [Machine("m7+a", "m7", "m7", 7400, "zone3")]))
+    world = World(map, keeps_zones=history == "asked for")
+    world.after(1)
+    is_parted = history.startswith("upgraded")
+    assert len(set(world.live.map.zones().values())) == (len(map.machines) if is_parted else dealt)
+    assert world.live.map.zones_are_declared != is_parted

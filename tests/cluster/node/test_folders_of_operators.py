@@ -9,6 +9,7 @@ from click.testing import CliRunner
 import hedgerow
 from hedgerow.cli.cluster import cluster
 from hedgerow.cluster import local
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings import config
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable
@@ -43,6 +44,32 @@ def test_a_cluster_that_is_renamed_while_it_runs_confirms_nothing_under_its_old_
         main.import_rows(rows)
     finally:
         local.down(new)
+
+
+def test_nodes_are_found_again_without_cluster_json(tmp_path):
+    [node] = local.up(tmp_path, 1, 1)["nodes"]
+    try:
+        (tmp_path / "cluster.json").unlink()
+        assert local.up(tmp_path)["nodes"] == [node]
+        (tmp_path / "cluster.json").unlink()
+        local.down(tmp_path)
+        assert not local.Local(tmp_path).is_running(node["name"], node["pid"])
+    finally:
+        local.Local(tmp_path).stop({node["name"]: node["pid"]})
+
+
+def test_a_command_that_is_too_slow_for_any_prompt_answer_still_reaches_the_nodes(tmp_path, monkeypatch):
+    async def slowly(self, node, path, body, reply, timeout_s, call=Supervisors._call):
+        return await call(self, node, path, body, reply, 120 if timeout_s > 5 else 0)
+
+    local.up(tmp_path, 1, 1)
+    try:
+        monkeypatch.setattr(Supervisors, "_call", slowly)
+        assert "no node is named" in str(
+            CliRunner().invoke(cluster, ["retire", str(tmp_path), "x"]).exception
+        )
+    finally:
+        local.down(tmp_path)
 
 
 @pytest.mark.skipif(os.geteuid(), reason="only root can give a file away")

@@ -28,3 +28,19 @@ def test_the_two_serve_again(site, restarted):
         assert store.branch("main").import_rows({"id": [name], "payload": [os.urandom(20_000)]}).added == 1
     site.start("c")
     eventually(site.spare_failures, lambda spare: spare == 1)
+
+
+def test_one_of_two_dead_machines_is_replaced_though_the_other_three_have_restarted(site):
+    site = site("abcde")
+    digest = site.fill("abcde")
+    site.lose("de")
+    access = {"url": f"hedgerow://127.0.0.1:{site.entries['a']['port']}", "token": site.token}
+    eventually(lambda: shown(access), lambda text: "can restart without d, e." in text)
+    site.stop("abc", signal.SIGKILL)
+    for name in "abc":
+        site.start(name)
+    assert site.connect("abc").snapshot("main").digest() == digest
+
+    assert "Done" in site.run("replace", "d")
+
+    assert site.connect("d").snapshot("main").digest() == digest

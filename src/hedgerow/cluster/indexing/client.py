@@ -17,7 +17,7 @@ from hedgerow.cluster.indexing.batches import Beat
 from hedgerow.cluster.indexing.division import Division
 from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Part
-from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.map.record import Map, Share
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches
 from hedgerow.format.segment import Segment
@@ -36,11 +36,13 @@ _EVERY_SLOT = np.arange(SLOTS, dtype=np.uint64)
 
 class ClusterIndex(Index):
     def __init__(self, peers: Peers, incarnation: str) -> None:
-        self._peers, self._live = peers, peers.live
+        self._peers, self._live, self._incarnation = peers, peers.live, incarnation
         self._holders = Holders(peers)
         beat = Beat(lambda: sum(len(it.holders) for it in self._live.map.index))
         self._divided = partial(Division, peers, self._holders, incarnation=incarnation, beat=beat)
         self._division = self._live.derived(self._follow)
+        self._tested: tuple[Share, ...] = ()
+        """For one of `copies`, the holders of them all."""
         self._lacking: set[int] = set()
         self._lacking_asked_at = -math.inf
         self._division()
@@ -56,7 +58,7 @@ class ClusterIndex(Index):
 
         def add(chosen: list[Part]) -> None:
             alone, division = copy.copy(self), self._divided(chosen)
-            alone._division = lambda: division
+            alone._division, alone._tested = lambda: division, self._live.map.index
             found[f"the index on {', '.join(sorted({it.holders[0].name for it in chosen}))}"] = alone
 
         # A copy with one silent holder is passed over whole, so the silent ones go together.
@@ -66,7 +68,13 @@ class ClusterIndex(Index):
         return found
 
     async def rebuild(self) -> None:
+        """Holders that were not tested may have copied what is wrong. They come last, or they could do so again."""
         await self._ask(Division.rebuild)
+        map = await self._live.fresh()
+        tested = {(it.slots, id) for it in self._tested or map.index for id in it.holders}
+        for it in *map.index, *map.next_index:
+            nodes = [self._live.node(id) for id in it.holders if (it.slots, id) not in tested]
+            await protocol.REBUILD.each(self._peers, nodes, protocol.Addressed(self._incarnation, it.slots))
 
     async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
         async def ask() -> set[int]:

@@ -28,7 +28,7 @@ from hedgerow.index.feed import Log
 from hedgerow.index.shard import Shard, Written
 from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Absent
-from hedgerow.util.tasks import offload, spawn
+from hedgerow.util.tasks import abandon, offload, spawn
 
 _MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
@@ -50,6 +50,7 @@ class Holding:
         self._copier = Copier(peers, history, slots, self.shard, self.folder)
         self._furthest = 0
         self._may_copy = True
+        self._copying: list[asyncio.Task[None]] = []
         self._is_watched = asyncio.Event()
 
     async def drop(self) -> None:
@@ -77,7 +78,7 @@ class Holding:
                     and self._may_copy
                     and monotonic() > next_copy
                 ):
-                    await self._copier.copy()
+                    await self._copy()
                     next_copy = monotonic() + (_COPY_SECONDS if has_lost_files else _CATCH_UP_SECONDS)
                 warming = warming or spawn(self.shard.warm())
             self._furthest = max(self._furthest, self.shard.position)
@@ -86,6 +87,15 @@ class Holding:
                 await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
             elif taken <= 0:
                 await asyncio.sleep(_FOLLOW_SECONDS)
+
+    async def _copy(self) -> None:
+        self._copying = [copying := asyncio.create_task(self._copier.copy())]
+        try:
+            await asyncio.wait(self._copying)
+        finally:
+            abandon(self._copying)
+        if not copying.cancelled():
+            copying.result()
 
     async def _pause(self, seconds: float) -> None:
         """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""
@@ -102,6 +112,7 @@ class Holding:
     def _stop_copying(self) -> None:
         """The others may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
         self._furthest, self._may_copy = 0, False
+        abandon(self._copying)
 
     async def answer(self, asked: Questions) -> Answers:
         upto = max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])

@@ -9,9 +9,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hedgerow.cluster.map.record import Layout, Machine, Map, Share, State
+from hedgerow.cluster.map.record import Layout, Loss, Machine, Map, Share, State
 from hedgerow.cluster.map.rows import rearranged
-from hedgerow.cluster.settings.config import ROLES
+from hedgerow.cluster.settings.config import ROLES, are_former_defaults
 from hedgerow.errors import InvalidInput
 
 REPLACED = "+replaced"
@@ -37,6 +37,23 @@ def is_in_shape(map: Map) -> bool:
     f, k = _code(map, machines := _parted(map, map.machines))
     # Two machines would double their disk, and still survive nothing.
     return not f or (machines, f, k) == (map.machines, map.layout.f, map.layout.k)
+
+
+def needs_codec(map: Map) -> bool:
+    """Whether it has fragments, or will have with no change of machines."""
+    return (
+        bool(map.layouts)
+        and max(_code(map, _parted(map, map.machines))[1], *(it.k for it in map.layouts)) > 1
+    )
+
+
+def without_default_zones(map: Map) -> Map:
+    """The same version, but undeclared if an upgrade by 0.7.0 took its zones for a choice. They are then parted."""
+    founders = [it.zone for it in map.machines if it.storage and "+" not in it.id]
+    are_own = any(it.is_for_journal or it.zone not in founders for it in map.machines)
+    was_born_coded = map.layouts[0].since == 1 and map.layouts[0].k > 1
+    is_mistaken = are_former_defaults(founders) and not (are_own or was_born_coded)
+    return replace(map, zones_are_declared=False) if is_mistaken else map
 
 
 def invited(map: Map, new: Sequence[Machine]) -> Map:
@@ -96,6 +113,14 @@ def reshaped(
     if f < map.layout.f and not may_lower_f:
         raise WeakerPromise(f"the cluster would survive {f} failure{'s' * (f != 1)}, and not {map.layout.f}")
     return moving
+
+
+def dismissed(map: Map, ids: Collection[str], silent: Collection[str], *, may_lower_f: bool) -> Map:
+    """Retire those that still stay. The `silent` are given up in the same version, or the move might end first."""
+    staying = [it.id for it in map.machines if it.id in ids and it.stays]
+    new = reshaped(map, retire=staying, may_lower_f=may_lower_f) if staying else map
+    new = given_up(new, [it.id for it in new.machines if it.id in silent and it.state == "retiring"])
+    return map if new is map else replace(new, version=map.version + 1)
 
 
 def _parted(map: Map, machines: tuple[Machine, ...]) -> tuple[Machine, ...]:
@@ -204,7 +229,7 @@ def finished(map: Map) -> Map:
     return _next(map, machines=machines, layouts=(map.layout,), watermark=0)
 
 
-def forfeited(map: Map) -> Map:
+def forfeited(map: Map, loss: Loss) -> Map:
     """`finished`, for an operator who accepts a loss. A new copy of the index may be waiting for what is lost."""
     staying = [it.id for it in map.machines if it.stays]
 
@@ -214,7 +239,8 @@ def forfeited(map: Map) -> Map:
             share.slots, next(filter(None, (tuple(id for id in ids if id in staying) for ids in choices)))
         )
 
-    return finished(replace(map, index=tuple(without_leavers(it) for it in map.index), next_index=()))
+    index = tuple(without_leavers(it) for it in map.index)
+    return finished(replace(map, index=index, next_index=(), forfeited=loss))
 
 
 def _machine(map: Map, id: str) -> Machine:

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Literal, Self, TypeAlias
 
 import msgspec
+from xxhash import xxh3_128_digest
 
 if TYPE_CHECKING:
     import numpy as np
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
 
 SLOTS = 4096
 LEAST_OWNERS = 3
+MOST_NAMED = 256
 
 State: TypeAlias = Literal["joining", "active", "dead", "retiring", "retired"]
 """Only the active are in new rows. A joining machine is given nothing until it runs, and a dead one may return.
@@ -109,6 +111,20 @@ class Share(msgspec.Struct, frozen=True):
     holders: tuple[str, ...]
 
 
+class Loss(msgspec.Struct, frozen=True):
+    """Published objects that nobody can supply."""
+
+    names: tuple[str, ...] = ()
+    """The first of them. Every node reads the map often, so it must stay small."""
+    digest: bytes = b""
+    """Of all their names."""
+
+    @classmethod
+    def of(cls, names: Iterable[str]) -> Self:
+        every = sorted(names)
+        return cls(tuple(every[:MOST_NAMED]), xxh3_128_digest("".join(every).encode())) if every else cls()
+
+
 class Map(msgspec.Struct, frozen=True):
     version: int
     """Each change adds one, and is stored only over the version that it was made from."""
@@ -131,6 +147,8 @@ class Map(msgspec.Struct, frozen=True):
     """The copies that are being made, perhaps for a new division of the slots."""
     passed_over: tuple[str, ...] = ()
     """Machines that were silent when their zone's vote was to pass to them, in that order. They are asked last."""
+    forfeited: Loss = Loss()
+    """What an operator has given up, and is still lost. It holds up no later move."""
 
     @property
     def age(self) -> tuple[int, int]:

@@ -1,9 +1,8 @@
 """Whether the disks have room for a move."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain
-from statistics import median
 from typing import NamedTuple
 
 from hedgerow.cluster.map.record import SLOTS, Layout, Map
@@ -21,27 +20,48 @@ class Room(NamedTuple):
         return int(self.free_bytes - (self.stored_bytes + self.free_bytes) * _KEPT_FREE)
 
 
-def overfilled(map: Map, rooms: Mapping[str, Room], *, drops: bool = True) -> list[str]:
-    """The names of the machines to which the last layout would give too much. `rooms` are by id.
+def overfilled(
+    map: Map, rooms: Mapping[str, Room], intact: Collection[str], *, drops: bool = True
+) -> list[str]:
+    """The names of the machines to which the last layout would give too much. The `intact` have lost no objects.
 
     While a machine is away the move `drops` next to nothing, so the new fragments must fit beside the old.
-    What a move that is under way adds is taken to be there already. A later change is not to blame for that.
+    A change is to blame only where it adds, but there it needs room for what earlier moves have yet to bring.
     """
-    first, *later, after = (_shares(it) for it in map.layouts)
-    before = {id: max(it.get(id, 0) for it in (first, *later)) for id in chain(first, *later)}
+    *earlier, after = (_shares(it) for it in map.layouts)
+    audio = _audio_bytes(earlier, {id: it.stored_bytes for id, it in rooms.items() if id in intact})
     if not drops:
-        before, after = (_piled_shares(it) for it in (map.layouts[:-1], map.layouts))
-    audio = {id: rooms[id].stored_bytes / before[id] for id in rooms if id in first}
-    usual = median(audio.values()) if audio else 0
+        earlier, after = [_piled_shares(map.layouts[:-1])], _piled_shares(map.layouts)
 
     def growth(id: str) -> float:
-        if id not in before:
-            return usual * after.get(id, 0) - rooms[id].stored_bytes
-        return audio.get(id, usual) * (after.get(id, 0) - before[id])
+        if after.get(id, 0) <= earlier[-1].get(id, 0):
+            return 0
+        return audio * after[id] - min(rooms[id].stored_bytes, audio * max(it.get(id, 0) for it in earlier))
 
     return [
         it.name for it in map.machines if it.id in rooms and growth(it.id) > max(rooms[it.id].spare_bytes, 0)
     ]
+
+
+def _audio_bytes(layouts: Sequence[Mapping[str, float]], stored: Mapping[str, int]) -> float:
+    """The most that the store can have, if these machines hold so much. Each object lies as one of the layouts says.
+
+    Those that are in one layout and not in another show how much can lie as the first says.
+    """
+
+    def cost(shares: Mapping[str, float], ids: Iterable[str] = stored) -> float:
+        return sum(shares.get(id, 0) for id in ids)
+
+    audio, left = 0.0, float(sum(stored.values()))
+    cheapest_first = sorted(filter(cost, layouts), key=cost)
+    for shares in cheapest_first:
+        groups = (
+            stored.keys() & shares.keys() - it.keys() for it in layouts if shares is not cheapest_first[-1]
+        )
+        limits = (sum(stored[id] for id in ids) / cost(shares, ids) for ids in groups if ids)
+        part = min([left / cost(shares), *limits])
+        audio, left = audio + part, left - part * cost(shares)
+    return audio
 
 
 def _piled_shares(layouts: Sequence[Layout]) -> dict[str, float]:

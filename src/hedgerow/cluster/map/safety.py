@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from hedgerow.cluster.map.record import Layout, Map
 from hedgerow.cluster.map.room import Room, overfilled
+from hedgerow.storage.coding import isal
 
 
 class Condition(NamedTuple):
@@ -15,6 +16,7 @@ class Condition(NamedTuple):
     works: bool = False
     """Whether it can take puts, given room, and vote."""
     room: Room | None = None
+    can_code: bool = True
 
 
 def objection(before: Map, after: Map, conditions: Mapping[str, Condition]) -> str | None:
@@ -47,11 +49,14 @@ def objection(before: Map, after: Map, conditions: Mapping[str, Condition]) -> s
         return f"too few running machines would be left for a quorum. Start or retire {names(failed)} first"
     if after.layouts == before.layouts:
         return None
+    unable = {id for id, it in known.items() if not it.can_code}
+    if unable - leaving and after.layout.k > 1:
+        return f"{names(unable)} cannot code objects, since {isal.ADVICE}"
     rooms = {id: it.room for id, it in known.items() if it.room}
     away = failed.intersection(after.layout.machines)
-    if full := overfilled(after, rooms):
+    if full := overfilled(after, rooms, intact := rooms.keys() - empty):
         return f"there is no room for the data on {', '.join(full)}. Add machines, or use larger disks"
-    if away and (full := overfilled(after, rooms, drops=False)):
+    if away and (full := overfilled(after, rooms, intact, drops=False)):
         return (
             f"there is no room for the data on {', '.join(full)}, since old fragments stay while a machine is down. "
             f"Start or replace {names(away)} first"

@@ -24,7 +24,7 @@ async def connected(cluster: Cluster) -> AsyncIterator[tuple[Peers, journal.Jour
     """From outside the cluster, with the newest map that any node has."""
     peers, refs = connect(cluster, cluster.nodes[0])
     try:
-        async with Supervisors(Secrets(cluster.secrets).client_context()) as supervisors:
+        async with Supervisors(Secrets(cluster.secrets).client_context(), _TIMEOUT_S) as supervisors:
             await learn_from_others(cluster, peers.live, supervisors)
             if not peers.live.map.machines:
                 raise Unavailable("no node of the cluster answers")

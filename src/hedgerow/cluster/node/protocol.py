@@ -79,6 +79,7 @@ class Status(msgspec.Struct):
     map_origin: str = ""
     map_version: int = 0
     voters_term: int = 0
+    can_code: bool = True
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""
@@ -104,7 +105,9 @@ class Usage(msgspec.Struct):
 
 
 class Supervisors(AbstractAsyncContextManager["Supervisors"]):
-    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+    def __init__(self, ssl_context: ssl.SSLContext, patience_s: float = 0) -> None:
+        """If nobody answers promptly, it may be the caller that is slow. It then waits for `patience_s`."""
+        self._patience_s = patience_s
         connector = aiohttp.TCPConnector(ssl=ssl_context, limit=0, resolver=Resolver())
         self._session = aiohttp.ClientSession(connector=connector)
 
@@ -121,13 +124,16 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
         return status if status and status.serial == node.serial else None
 
     async def statuses(self, nodes: Sequence[Node]) -> list[Status | None]:
-        return await asyncio.gather(*(self.status(node) for node in nodes))
+        found = await asyncio.gather(*(self.status(node) for node in nodes))
+        if any(found) or not self._patience_s:
+            return found
+        return await asyncio.gather(*(self.status(node, self._patience_s) for node in nodes))
 
     async def usage(self, node: Node) -> Usage:
         return await self._call(node, "usage", None, Usage, _USAGE_S)
 
     async def map(self, node: Node) -> Map:
-        return await self._call(node, "map", None, Map, _USAGE_S)
+        return await self._call(node, "map", None, Map, _USAGE_S + self._patience_s)
 
     async def tell(self, node: Node, map: Map) -> None:
         await self._call(node, "map", map, type(None), _USAGE_S)

@@ -14,7 +14,7 @@ from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.promise import survives
-from hedgerow.cluster.map.record import Map, State
+from hedgerow.cluster.map.record import Loss, Map, State
 from hedgerow.cluster.map.room import Room
 from hedgerow.cluster.map.safety import Condition, objection, spare_takers, spare_voters
 from hedgerow.cluster.node.protocol import Supervisors
@@ -154,12 +154,12 @@ class Survey:
                 said.append(f"The journal is waiting for {voting.waiting_for}.")
         return " ".join(said)
 
-    async def stranded(self, current: Map) -> int:
+    async def stranded(self, current: Map) -> tuple[int, Loss]:
         """How many published objects the end of this map's move would lose, if it waits for nothing else."""
         heard = (
             it for it in (await self._all_copies(current)).values() if it and it.version == current.version
         )
-        return max((it.stranded for it in heard), default=0)
+        return max(((it.stranded, it.loss) for it in heard), key=lambda it: it[0], default=(0, Loss()))
 
     async def _all_copies(self, current: Map) -> dict[str, NodeStatus | None]:
         ids = list(current.zones())
@@ -179,6 +179,8 @@ class Survey:
         said = f"{max((total - left) / max(total, 1), 0):.0%} done"
         if crowded := answers.keys() & set[str]().union(*(it.crowded for it in heard)):
             said += f", but the disks of {names(crowded)} take no more"
+        if failing := answers.keys() & set[str]().union(*(it.failing for it in heard)):
+            said += f", but the last calls to {names(failing)} failed"
         if stuck := sum(it.stuck for it in heard):
             silent = names(id for id, it in answers.items() if not it)
             said += f", but {stuck:,} objects cannot be read" + f" without {silent}" * bool(silent)
@@ -215,9 +217,9 @@ class Survey:
             return Condition()
         works = not (status.waiting_for or (node.refs and not status.is_voter))
         if not (copies := await self._copies(node)) or copies.hung:
-            return Condition(works=works and not node.storage)
+            return Condition(works=works and not node.storage, can_code=status.can_code)
         room = Room(copies.stored_bytes, copies.disk_free_bytes)
-        return Condition(copies.has_kept_its_disk, works and copies.version > 0, room)
+        return Condition(copies.has_kept_its_disk, works and copies.version > 0, room, status.can_code)
 
     async def report(self, node: Node) -> NodeReport:
         """What can be told without the other nodes."""

@@ -31,12 +31,14 @@ class Steward:
         is_well: Callable[[Node], Awaitable[bool]],
         conditions: Callable[[], Awaitable[Mapping[str, Condition]]],
         dead_seconds: float,
+        keeps_zones: bool = True,
     ) -> None:
         self._live = live
         self._is_leading = is_leading
         self._is_well = is_well
         self._conditions = conditions
         self._dead_seconds = dead_seconds
+        self._keeps_zones = keeps_zones
         self._since: dict[str, tuple[bool, float]] = {}
         """By id: whether it is well, and since when."""
         self._said: set[str] = set()
@@ -112,6 +114,7 @@ class Steward:
         late = {it.id: it.name for it in awaited if silences.get(it.id, 0) >= EXCUSED_SECONDS}
         if late and len(map.layouts) > 1:
             yield changes.excused(map, late), f"the move goes on without {', '.join(late.values())}", False
+        map = map if self._keeps_zones else changes.without_default_zones(map)
         if not changes.is_in_shape(map) and well.issuperset(self._live.nodes):
             yield (
                 changes.reshaped(map),

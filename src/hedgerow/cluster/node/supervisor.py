@@ -38,6 +38,7 @@ from hedgerow.cluster.settings.config import Cluster, Node, load
 from hedgerow.cluster.settings.passing import anchor_environment, cluster_environment
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage.coding import isal
 from hedgerow.util.tasks import abandon, retry
 
 _JOURNAL_S = 0.5
@@ -121,6 +122,8 @@ class _Supervisor:
                 await learn_from_others(cluster, self._live, self._supervisors)
             if self._folder.predates_maps() and not self._live.map.version:
                 last_file.require_unchanged(cluster, me)
+            if changes.needs_codec(self._live.map) and not self._can_code():
+                raise InvalidInput(f"{me.name} cannot serve this cluster, since {isal.ADVICE}")
             self._folder.take()
             lock = stack.enter_context(FolderLock(self._folder.root))
             if (found := admission.identify(me, self._live.map)) != me:
@@ -252,6 +255,7 @@ class _Supervisor:
         status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
         status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
         status.voters_term = self._live.map.voters_term
+        status.can_code = self._can_code()
         status.founding = self._founding.state() if self._founding else None
         if self._live.map.runs_journal(self._me.id):
             status.is_voter = False
@@ -259,6 +263,10 @@ class _Supervisor:
                 status.is_voter = said.is_voter and said.leader is not None
                 status.waiting_for = status.waiting_for or said.waiting_for
         return status
+
+    def _can_code(self) -> bool:
+        """A bucket needs no codec."""
+        return bool(self._cluster.s3 or isal.path())
 
     def _waiting_for(self) -> str | None:
         if not self._state():

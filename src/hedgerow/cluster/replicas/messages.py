@@ -12,6 +12,7 @@ from hedgerow.cluster.calls.frames import size_of
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.coverage import Report
+from hedgerow.cluster.map.record import Loss
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import Given, Held, Read
@@ -191,8 +192,12 @@ class Progress(msgspec.Struct):
     """Objects that hold up the move, since its mover could not read them."""
     stranded: int = 0
     """Published objects that the end of the move would lose. Nothing else holds it up."""
+    loss: Loss = Loss()
+    """Those, and the ones that were given up before."""
     crowded: list[str] = []
-    """The ids of the machines that had no room for its mover's gifts, or failed to store them."""
+    """The ids of the machines that had no room for its mover's gifts."""
+    failing: list[str] = []
+    """Those of the machines to which its mover's calls failed."""
     walked: Walked = Walked()
     scans: int = 0
 

@@ -130,6 +130,8 @@ class Cluster(msgspec.Struct, frozen=True):
     """Whether the file says nothing of zones, and gets too few for a new cluster to outlast any minority."""
     zones_are_declared: bool = False
     """Whether its zones say which machines fail together, and were not merely dealt by default."""
+    asks_for_its_zones: bool = False
+    """Whether a setting says that, whatever the zones' names are."""
     founded: bool = False
     """Whether a command has changed its machines. Its nodes then have no zones or roles, and make no first map."""
     dead_after_minutes: float = _DEAD_MINUTES
@@ -246,6 +248,7 @@ def parse(text: str, folder: Path) -> Cluster:
         must_state_zones=not (file.zones or any(entry.zone for entry in file.nodes if entry.storage))
         and _most_zones(sum(node.storage for node in nodes)) > _MOST_UNSTATED_ZONES,
         zones_are_declared=_declares_zones(file, [node.zone for node in nodes if node.storage]),
+        asks_for_its_zones=bool(file.zones) if file.keep_zones is None else file.keep_zones,
         founded=file.founded,
         dead_after_minutes=file.dead_after_minutes,
         unlisted=_seed(file, _NodeEntry("localhost"), folder),
@@ -292,11 +295,12 @@ def _declares_zones(file: _File, zones: list[str]) -> bool:
     if is_number_chosen or any(entry.refs and not entry.storage for entry in file.nodes):
         return True
     is_stated = file.zones or any(entry.zone for entry in file.nodes if entry.storage)
-    # Releases up to 0.5.0 dealt five zones at the most.
-    return bool(is_stated) and zones not in (
-        default_zones(len(zones)),
-        default_zones(len(zones), _MOST_UNSTATED_ZONES),
-    )
+    return bool(is_stated) and zones != default_zones(len(zones)) and not are_former_defaults(zones)
+
+
+def are_former_defaults(zones: list[str]) -> bool:
+    """Releases up to 0.5.0 dealt five zones at the most."""
+    return zones == default_zones(len(zones), _MOST_UNSTATED_ZONES) != default_zones(len(zones))
 
 
 def require_name(name: str) -> None:

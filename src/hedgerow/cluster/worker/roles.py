@@ -132,7 +132,14 @@ async def run_home(
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
     dead_seconds = 60 * cluster.dead_after_minutes
-    steward = Steward(peers.live, lambda: refs.leader == me, survey.is_well, survey.conditions, dead_seconds)
+    steward = Steward(
+        peers.live,
+        lambda: refs.leader == me,
+        survey.is_well,
+        survey.conditions,
+        dead_seconds,
+        cluster.asks_for_its_zones,
+    )
 
     async def logged() -> int:
         return (await ask_status(peers, me)).segments

@@ -10,10 +10,10 @@ are stored. See journal/erasure-codec.md.
 import ctypes
 from collections.abc import Mapping, Sequence
 from functools import cache, lru_cache
-from importlib import metadata
 
 import pyarrow as pa
 
+from hedgerow.storage.coding import isal
 from hedgerow.storage.objects import Bytes
 
 NUMBERS = 256
@@ -79,10 +79,6 @@ def _multiply(tables: bytes, count: int, inputs: Sequence[Bytes]) -> list[memory
 
 @cache
 def _isal() -> ctypes.CDLL:
-    """The build in pyeclib's wheel. pyeclib's own calls hold the GIL, and take only whole fragments of its format."""
-    for file in metadata.files("pyeclib") or ():
-        if file.name.startswith("libisal"):
-            return ctypes.CDLL(str(file.locate()))
-    raise ImportError(
-        "this pyeclib has no ISA-L: install its wheel, with `pip install --only-binary pyeclib`"
-    )
+    if not (path := isal.path()):
+        raise ImportError(isal.ADVICE)
+    return ctypes.CDLL(path)

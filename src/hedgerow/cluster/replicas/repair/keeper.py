@@ -6,6 +6,7 @@ import random
 import sqlite3
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import closing, suppress
+from functools import partial
 from time import monotonic, thread_time
 from typing import NoReturn
 
@@ -24,7 +25,7 @@ from hedgerow.cluster.replicas.repair.following import Follower
 from hedgerow.cluster.replicas.repair.making import Maker, encoded
 from hedgerow.cluster.replicas.repair.mover import Mover
 from hedgerow.cluster.replicas.repair.plans import decoding
-from hedgerow.cluster.replicas.repair.roll_call import Published
+from hedgerow.cluster.replicas.repair.roll_call import Published, review_forfeited
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import name_of
 from hedgerow.storage.objects import Damaged, Lost, epoch_of
@@ -118,6 +119,8 @@ class Keeper:
                 group.create_task(work)
             group.create_task(_repeat(self._mend, rest_seconds=0.5, rest_ratio=1))
             group.create_task(_repeat(self._review_losses, rest_seconds=1, rest_ratio=10))
+            reviewing = partial(review_forfeited, self._live, self._maker)
+            group.create_task(_repeat(reviewing, rest_seconds=3, rest_ratio=100))
             group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
 
     async def _follow_forever(self) -> NoReturn:
@@ -178,7 +181,8 @@ class Keeper:
             if len(map.layouts) > 1:
                 progress.walked, progress.scans = mover.walked, held.scans
                 progress.to_move, progress.crowded = catalog.count_from(mover.passed), mover.crowded
-                stuck, stranded = mover.missed(map)
+                progress.failing = mover.failing
+                stuck, stranded, progress.loss = mover.missed(map)
                 progress.stuck, progress.stranded = mover.stuck + stuck, 0 if stuck else stranded
             self._disk.report(progress)
             return thread_time() - began

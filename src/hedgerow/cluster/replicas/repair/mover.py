@@ -85,6 +85,7 @@ class Mover:
         """How far all walks have come, at the most, towards the last layout."""
         self.stuck = 0
         self.crowded: list[str] = []
+        self.failing: list[str] = []
         self._peers = peers
         self._live = peers.live
         self._catalog = catalog
@@ -123,7 +124,9 @@ class Mover:
             try:
                 if len(map.layouts) > 1:
                     await self._walk(map)
-                    ratio = IDLE_REST_RATIO if self.crowded and not self._has_placed else 0.0
+                    ratio = (
+                        IDLE_REST_RATIO if (self.crowded or self.failing) and not self._has_placed else 0.0
+                    )
                 else:
                     await self._tidy(map)
                     ratio = 0.5 if self._has_placed else IDLE_REST_RATIO
@@ -145,7 +148,8 @@ class Mover:
             census = await self._census(map, start, slots)
             await self._walk_page(census, team, left)
             start = census.end
-        self.stuck, self.crowded = len(left.unread), sorted(left.crowded | self._failed)
+        self.stuck, self.crowded = len(left.unread), sorted(left.crowded - self._failed)
+        self.failing = sorted(self._failed)
 
     async def _walk_page(self, census: Census, team: Collection[str], so_far: Left) -> None:
         """It goes on past an object that is left, but then reports no more progress."""
@@ -216,7 +220,7 @@ class Mover:
             if not await self._leaves_nothing(map, statuses):
                 return
             with suppress(InvalidInput):  # The voters or the index have yet to move.
-                finished = changes.finished(map)
+                finished = self._finished(map)
                 await self._pass_on_marks(map)
                 await self._live.commit(finished)
                 return
@@ -225,6 +229,12 @@ class Mover:
         is_due = end == END or time.monotonic() - self._watermark_seen_at > seconds
         if is_due and epoch_at(end) > max(map.watermark, 1):
             await self._live.commit(changes.advanced(map, epoch_at(end)))
+
+    def _finished(self, map: Map) -> Map:
+        """A new copy of the index may be waiting for an old loss, which it cannot prove while a leaver is silent."""
+        is_short = self._cleared == map.layout.since and self._roll[1].loss.names
+        holds_index = any(map.index_shares(it.id) for it in map.machines if not it.stays)
+        return changes.forfeited(map, map.forfeited) if is_short and holds_index else changes.finished(map)
 
     async def _leaves_nothing(self, map: Map, statuses: Mapping[str, NodeStatus]) -> bool:
         """Whether this mover knows that the leavers take nothing along. In doubt, the first of them finds out."""
@@ -247,7 +257,7 @@ class Mover:
                 (map.version, missed),
                 now + REST_SECONDS + ROLL_CALL_REST_RATIO * (now - began),
             )
-            if not any(missed):
+            if not (missed.stuck or missed.stranded):
                 self._cleared, self._roll_at = map.layout.since, 0
         return self._cleared == map.layout.since
 

@@ -4,12 +4,18 @@ No list shows an object of which the others have nothing. So each that the store
 """
 
 from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import suppress
 from typing import NamedTuple, TypeAlias
 
-from hedgerow.cluster.map.record import Map
+from msgspec.structs import replace
+
+from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Loss, Map
 from hedgerow.cluster.replicas.repair import plans
 from hedgerow.cluster.replicas.repair.making import Maker, Sighting
 from hedgerow.cluster.replicas.repair.placing import Placer
+from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Lost
 
 Published: TypeAlias = Callable[[], AsyncIterator[str]]
@@ -18,11 +24,11 @@ _NAMES_A_LOOK = 1024
 
 
 class Missed(NamedTuple):
-    """Counts of objects."""
-
     stuck: int = 0
     stranded: int = 0
     """All that stay have answered, and only an operator can give these up."""
+    loss: Loss = Loss()
+    """Those, and the ones that were given up before."""
 
 
 def is_due(map: Map) -> bool:
@@ -56,7 +62,25 @@ async def call_roll(
     except Lost:
         lost_records = 1
     await look_for()
-    return Missed(len(stuck), max(len(stranded), lost_records))
+    loss = Loss.of(stranded)
+    new = 0 if loss == map.forfeited else len(stranded.difference(map.forfeited.names))
+    return Missed(len(stuck), max(new, lost_records), loss)
+
+
+async def review_forfeited(live: LiveMap, maker: Maker) -> None:
+    """An object that is back must not be given up again unasked. One machine looks for those, and for deleted ones."""
+    map, left = live.map, list[str]()
+    first = next((it.id for it in map.machines if it.id in map.layout.machines and not it.is_away), None)
+    if not (old := map.forfeited).names or live.me.id != first:
+        return
+    for name, sighting in (await maker.look(map, list(old.names))).items():
+        is_listed = bool(plans.decoding(sighting.holdings))
+        is_back = is_listed and not sighting.traces and name in (await maker.read({name: sighting}))[0]
+        if not (is_back or (sighting.is_deleted and not is_listed)):
+            left.append(name)
+    if len(left) < len(old.names):
+        with suppress(Unavailable):
+            await live.commit(replace(changes.renewed(map), forfeited=Loss.of(left)))
 
 
 def _is_accounted_for(map: Map, sighting: Sighting) -> bool:
