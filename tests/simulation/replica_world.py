@@ -18,7 +18,7 @@ from world import SimulatedLoop, in_this_thread
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
-from hedgerow.cluster.replicas import blob_handlers, keep, load, open_objects, writing
+from hedgerow.cluster.replicas import blob_handlers, handlers, keep, load, open_objects, writing
 from hedgerow.cluster.replicas import names as entries
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
@@ -390,6 +390,7 @@ def simulate(seed, names, story, settings=(), is_coded=False):
             (Catalog, "_stamp", stamp_of_contents),
             (writes, "write_and_close", world.write),
             (FolderObjects, "room", lambda objects: world.room(objects)),
+            (handlers, "disk_of", str),
             (Disk, "free_share", lambda self: 0.5),
             (LoggedObjects, "remove", watched(world, LoggedObjects.remove)),
             (Disk, "stop_wanting", watched(world, Disk.stop_wanting)),

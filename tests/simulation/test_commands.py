@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from replica_cluster import Operator
+from replica_disks import Disks
 from replica_world import simulate
 from test_last_copies import rob
 from test_traps_of_moves import filled
@@ -76,6 +77,23 @@ def test_the_same_count_of_nodes_is_refused_beside_a_running_command_and_resumes
             assert joining(world) == expected
 
     simulate(0, "a b c", story)
+
+
+def test_nodes_that_would_fill_the_operators_own_disk_are_refused_before_they_are_recorded():
+    async def story(world):
+        Disks(world)
+        await filled(world, 30)
+        await asyncio.sleep(2)
+        world.machines["a"].capacity_bytes = 2 * world.machines["a"].stored_bytes()
+        world.patch(machines, "disk_of", lambda _: str(world.machines["a"].disk.objects.path))
+        world.patch(
+            machines.Machines, "_draw_local", lambda it, *_: it._draw(["b"], "b") + it._draw(["c"], "c")
+        )
+        with pytest.raises(InvalidInput, match="no room for the data on b, c"):
+            await Operator(world).commands().add([], 2)
+        assert not joining(world)
+
+    simulate(0, "a", story)
 
 
 def test_a_resumed_command_adds_all_its_hosts_though_one_was_retired_since():

@@ -21,9 +21,10 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Machine, Map
-from hedgerow.cluster.map.safety import objection
+from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.replicas.repair.rooms import disk_of
 from hedgerow.cluster.settings import config, ports
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
@@ -83,7 +84,7 @@ class Machines:
 
             if (invited := invite(before := self._live.map)) is not before:
                 joining = [it.id for it in invited.machines if it.state == "joining" and not it.succeeds]
-                await self._require_safe(before, changes.admitted(invited, joining))
+                await self._require_safe(before, changes.admitted(invited, joining), joining if count else [])
             await self._record(invite, new)
             await self._finish(new)
 
@@ -237,14 +238,22 @@ class Machines:
             raise
         note(None)
 
-    async def _require_safe(self, before: Map, after: Map) -> None:
-        """It looks more than once, since a node may be in the middle of an election. Newcomers need not run yet."""
+    async def _require_safe(self, before: Map, after: Map, local: Collection[str] = ()) -> None:
+        """It looks more than once, since a node may be in the middle of an election.
+
+        Newcomers need not run yet. The `local` ones will have their data in the operator's folder.
+        """
 
         async def look() -> None:
             found = await self._survey.conditions()
             conditions = {
                 it.id: found[it.id] for it in before.machines if it.id in found and it.state != "joining"
             }
+            for it in found.values():
+                if it.room and it.room.disk == disk_of(self._local.folder):
+                    conditions |= dict.fromkeys(
+                        local, Condition(True, True, it.room._replace(stored_bytes=0))
+                    )
             if reason := objection(before, after, conditions):
                 raise InvalidInput(reason)
 

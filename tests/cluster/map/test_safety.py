@@ -1,12 +1,14 @@
 """Which changes are refused, and which failures `status` allows."""
 
 import pytest
-from map_rig import grown, machine, settled, zoned
+from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.room import Room, _shares
 from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.node.status import NodeReport, spare_failures
+from hedgerow.cluster.replicas.messages import NodeStatus
+from hedgerow.cluster.replicas.repair.rooms import room_in
 
 STATES = {"silent": Condition(), "emptied": Condition(works=True), "read_only": Condition(holds=True)}
 
@@ -84,6 +86,29 @@ def test_an_addition_can_be_taken_back_on_disks_that_had_room_before(done):
     before = changes.reshaped(grown(3), [machine(3), machine(4)])
     after = changes.reshaped(before, retire=["m3", "m4"], may_lower_f=True)
     assert objection(before, after, midway(before, done, 11_300)) is None
+
+
+def test_nodes_on_one_disk_share_its_room_and_gain_what_the_others_drop():
+    grown_by_two = changes.reshaped(one := map_of(cluster_file(1)), [machine(1), machine(2)])
+    for disk, is_refused in ("", False), ("one", True):
+        found = conditions(grown_by_two, Room(0, 250, disk=disk)) | conditions(one, Room(150, 250, disk=disk))
+        assert bool(objection(one, grown_by_two, found)) == is_refused
+    shrunk = changes.reshaped(four := grown(4), retire=["m3"])
+    assert objection(four, shrunk, conditions(four, Room(1000, 100, disk="one"))) is None
+
+
+def test_a_move_leaves_the_reserve_of_a_disk_that_other_files_fill():
+    def room(free_mib):
+        figures = {
+            "stored_bytes": 112 << 20,
+            "disk_total_bytes": 400 << 20,
+            "disk_free_bytes": free_mib << 20,
+        }
+        return room_in(NodeStatus(whole=True, full=False, **figures))
+
+    after = changes.reshaped(before := grown(4), retire=["m3"])
+    assert "no room" in objection(before, after, conditions(before, room(80)))
+    assert objection(before, after, conditions(before, room(90))) is None
 
 
 def test_an_emptied_machine_needs_room_for_what_it_has_yet_to_rebuild():

@@ -8,16 +8,23 @@ from typing import NamedTuple
 from hedgerow.cluster.map.record import SLOTS, Layout, Map
 
 _KEPT_FREE = 0.1
+_ROUNDING = 1e-9
 
 
 class Room(NamedTuple):
     stored_bytes: int
     free_bytes: int
+    reserved_bytes: int = 0
+    """With less than this free, the node counts as full."""
+    disk: str = ""
+    """It is the same for nodes that share a file system."""
 
     @property
     def spare_bytes(self) -> int:
         """What a move may take. Other programs' files do not count towards the tenth that it leaves."""
-        return int(self.free_bytes - (self.stored_bytes + self.free_bytes) * _KEPT_FREE)
+        return int(
+            self.free_bytes - max((self.stored_bytes + self.free_bytes) * _KEPT_FREE, self.reserved_bytes)
+        )
 
 
 def overfilled(
@@ -34,13 +41,20 @@ def overfilled(
         earlier, after = [_piled_shares(map.layouts[:-1])], _piled_shares(map.layouts)
 
     def growth(id: str) -> float:
-        if after.get(id, 0) <= earlier[-1].get(id, 0):
-            return 0
-        return audio * after[id] - min(rooms[id].stored_bytes, audio * max(it.get(id, 0) for it in earlier))
+        most = audio * max(it.get(id, 0) for it in earlier)
+        return audio * after.get(id, 0) - min(rooms[id].stored_bytes, most)
 
-    return [
-        it.name for it in map.machines if it.id in rooms and growth(it.id) > max(rooms[it.id].spare_bytes, 0)
-    ]
+    def adds(ids: Iterable[str]) -> bool:
+        return sum(after.get(id, 0) - earlier[-1].get(id, 0) for id in ids) > _ROUNDING
+
+    def overfills(id: str) -> bool:
+        sharing = [each for each, it in rooms.items() if each == id or it.disk == rooms[id].disk != ""]
+        room = rooms[id]._replace(stored_bytes=sum(rooms[each].stored_bytes for each in sharing))
+        return (
+            adds([id]) and adds(sharing) and sum(growth(each) for each in sharing) > max(room.spare_bytes, 0)
+        )
+
+    return [it.name for it in map.machines if it.id in rooms and overfills(it.id)]
 
 
 def _audio_bytes(layouts: Sequence[Mapping[str, float]], stored: Mapping[str, int]) -> float:

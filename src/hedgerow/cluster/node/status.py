@@ -15,7 +15,6 @@ from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Loss, Map, State
-from hedgerow.cluster.map.room import Room
 from hedgerow.cluster.map.safety import Condition, objection, spare_takers, spare_voters
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
@@ -23,6 +22,7 @@ from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,
 )
+from hedgerow.cluster.replicas.repair.rooms import room_in
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -218,7 +218,7 @@ class Survey:
         works = not (status.waiting_for or (node.refs and not status.is_voter))
         if not (copies := await self._copies(node)) or copies.hung:
             return Condition(works=works and not node.storage, can_code=status.can_code)
-        room = Room(copies.stored_bytes, copies.disk_free_bytes)
+        room = room_in(copies)
         return Condition(copies.has_kept_its_disk, works and copies.version > 0, room, status.can_code)
 
     async def report(self, node: Node) -> NodeReport:

@@ -18,7 +18,7 @@ from hedgerow.cluster.replicas.messages import PUT, READ, Listed, N, NodeStatus
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.fetching import is_full
 from hedgerow.cluster.replicas.repair.handlers import repair_handlers
-from hedgerow.cluster.replicas.repair.rooms import rooms_of
+from hedgerow.cluster.replicas.repair.rooms import disk_of, rooms_of
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.coding.keys import KEY
@@ -72,6 +72,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
             whole=disk.is_whole(),
             disk_total_bytes=usage.total,
             disk_free_bytes=usage.free,
+            disk=disk_of(disk.objects.path),
             full=is_full(disk),
             rooms=rooms_of(disk, progress.stored_bytes),
         )

@@ -208,6 +208,7 @@ class NodeStatus(Progress, kw_only=True):
     disk_total_bytes: int
     disk_free_bytes: int
     full: bool
+    disk: str = ""
     rooms: dict[Effect, int] = {}
     """For gifts, in bytes."""
 
