@@ -185,3 +185,22 @@ def test_a_part_that_cannot_be_cut_is_left_out(lab, format):
     report = export_snapshot(lab.store.snapshot("main"), lab.folder, format)
     assert (report.added, [problem.id for problem in report.problems]) == (1, ["a"])
     assert list(lab.load({}, into="back")) == ["b"]
+
+
+@pytest.mark.parametrize(
+    ("rest", "name", "spelt"),
+    [
+        ("मेरा नाम", "राम", "राम"),
+        ("আমার নাম", "রাম", "রাম"),
+        ("मेरा नाम", "राम", "रा\u200dम"),
+        ("明天王国", "王明", "王明"),
+        ("I am", "Jos\u00e9", "Jose\u0301"),
+        ("I am", "Ann", "\uff21\uff4e\uff4e"),
+    ],
+)
+def test_a_name_goes_in_any_script_and_form(tmp_path, rest, name, spelt):
+    said = SAID | {"text": f"{rest} {name}", "custom": {"secret": spelt, "harmless": rest}}
+    files = {"cuts.jsonl": jsonl(CUT | {"supervisions": [said]}), "r.wav": wav(1, 2)}
+    import_corpus((lab := Lab(tmp_path)).store, write(lab.folder, files), "main")
+    lab.store.branch("main").import_rows({"id": ["a"], "text": [rest]}, replace=True)
+    assert "secret" not in (found := exported(lab, "parquet")) and "harmless" in found

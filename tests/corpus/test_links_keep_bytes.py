@@ -186,3 +186,21 @@ def test_a_dead_link_keeps_no_other_sample_from_its_key(lab, n):
     with pytest.raises(hedgerow.SourceChanged, match="large"):
         lab.store.enrich(n.main, "p", ["k"], lambda rows: {"id": rows["id"], "k": [1] * len(rows)})
     assert lab.at().missing("p", "k").read_all()["id"].to_pylist() == ["large"]
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_links_are_found_though_the_commit_that_wrote_them_is_lost(lab, tmp_path, n, is_merged):
+    lab.store.create_branch(n.main, exist_ok=True)
+    lab.load("job")
+    if is_merged:
+        lab.store.merge(n.job, n.main)
+    commit = lab.store.delete_branch(n.job, force=True)
+    shutil.copytree(tmp_path / "store", copy := tmp_path / "copy")
+    (copy / "objects" / commit[:8] / commit[:48]).unlink()
+    lab.address, lab.store = (str(copy), None), hedgerow.connect(copy, timeout=20)
+    if not is_merged:
+        lab.store.backup(tmp_path / "backup")
+        hedgerow.restore(tmp_path / "backup", tmp_path / "restored", timeout=20)
+        assert not lab.store.check().missing
+    lab.run("link", "absorb", "--timeout", 20)
+    without_source(lab, *["main"] * is_merged)

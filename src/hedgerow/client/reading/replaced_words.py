@@ -6,10 +6,12 @@ in which its sender found any.
 
 import json
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Container
 from contextlib import suppress
-from functools import lru_cache
+from functools import cache, lru_cache
+from itertools import pairwise
 from typing import Any
 
 import pyarrow as pa
@@ -23,8 +25,7 @@ _MOST_NAMED_CHARACTERS = 1000
 _ROWS_AT_ONCE = 1024
 _NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|sp)$")  # as aligners mark silence and noise
 _UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff"
-# In a script without spaces, each character counts as one.
-_WORD = re.compile(rf"\d+\.\d+|[^\W_{_UNSPACED}]+|[^\W_]")
+_JOINERS = re.compile("[\u00ad\u200c\u200d\u2060]")
 _GROUPED_DIGITS = re.compile(r"\d+(?:[-,./() ]{1,2}\d+)+")
 _LEAST_JOINED_DIGITS = 5
 
@@ -122,9 +123,20 @@ def words_in(value: object) -> set[str]:
         value = str(value).removesuffix(".0")
     if not isinstance(value, str):
         return set()
-    joined = (re.sub(r"\D", "", each) for each in _GROUPED_DIGITS.findall(value) if not _WORD.fullmatch(each))
-    words = _WORD.findall(value.casefold()) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
+    text = unicodedata.normalize("NFKC", _JOINERS.sub("", value)).casefold()
+    joined = (
+        re.sub(r"\D", "", each) for each in _GROUPED_DIGITS.findall(text) if not _word().fullmatch(each)
+    )
+    words = _word().findall(text) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
+    words += map("".join, pairwise(re.findall(f"[{_UNSPACED}]", text)))
     return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
+
+
+@cache
+def _word() -> re.Pattern[str]:
+    """A word keeps its combining marks. In a script without spaces each character is one, and so is each pair."""
+    marks = "".join(each for each in map(chr, range(0x20000)) if unicodedata.category(each)[0] == "M")
+    return re.compile(rf"\d+\.\d+|(?:[^\W_{_UNSPACED}]++[{marks}]*)+|[^\W_]")
 
 
 def _texts(value: object) -> list[str]:
