@@ -11,6 +11,6 @@ In the other direction, from the lab straight to the laptop, the withdrawal is n
 **Cause.** The laptop and the lab have no twin, so this is a first copy. `left_behind.find` then looks only in pins that are twins or copies, and passes over the receiver's own, such as `v1`.
 `twins.message` takes its origins from the named pin alone, so a second name for a copied commit, or a subset of one, forgets where it came from.
 
-**Fix.** If the sender has a copy with no twin in the receiver, all the receiver's pins are searched for the withdrawn ids: one by a scan, and the others by diffs. A detach that cannot be carried is still not named, which is **open** (`test_so_is_a_detach_that_cannot_be_carried`).
+**Fix.** If the sender has a copy with no twin in the receiver, all the receiver's pins are searched for the withdrawn ids: one by a scan, and the others by diffs. [Detaches are named too](copy_leaves_a_detach_behind_unreported.md).
 
 **Test.** `test_a_withdrawal_that_returns_by_another_way_is_named` in `tests/client/admin/test_copy_infers_nothing.py`. [The script](scripts/withdrawal_from_a_third_store_is_lost_unreported.py) first showed it.

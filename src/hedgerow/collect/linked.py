@@ -10,6 +10,7 @@ import numpy as np
 from hedgerow.collect import keys
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine.core import Engine
+from hedgerow.engine.operations import commit_ids
 from hedgerow.format import records
 from hedgerow.format.claims import I64
 from hedgerow.format.published import commit_in, read_op
@@ -40,7 +41,10 @@ async def first_rows(
             return None
         (record,) = await engine.read_settled([records.OP + header.op_id])
         if record and number in read_op(record)[1] and (commit := commit_in(record)):
-            return addresses[await (await engine.commits.version(commit)).holds(addresses)]
+            try:
+                return addresses[await (await engine.commits.version(commit)).holds(addresses)]
+            except Lost:  # Unless it was collected, a commit that merged it may show any of them.
+                return addresses[:0] if await commit_ids.is_collected(engine, commit) else addresses
         has_lost_its_record = epoch_of(segment.object) <= swept.epoch
         return addresses if has_lost_its_record else np.zeros(0, np.int64)
 

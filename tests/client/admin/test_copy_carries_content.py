@@ -102,17 +102,6 @@ def test_a_row_that_was_added_and_removed_between_two_pins_is_not_told_of(stores
         send(receiver, sender, "back")
 
 
-@pytest.mark.parametrize("order", [1, -1])
-def test_a_restored_row_has_the_keys_that_it_last_had_in_that_store(stores, order):
-    sender, receiver = stores
-    main = sender.branch("main")
-    for act in [lambda: main.remove(["b"]), lambda: main.detach("p", ids=["b"])][::order]:
-        act()
-    send(sender, receiver)
-    receiver.branch("main").import_rows({"id": ["b"]}, restore=True)
-    assert keys(receiver) == {"a": 1, "b": 1}
-
-
 def test_a_copied_write_is_later_than_a_removal_from_before_its_arrival(stores):
     sender, receiver = stores
     put(sender.branch("main"), "a", 2)

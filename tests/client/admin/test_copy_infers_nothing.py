@@ -63,10 +63,7 @@ def change(branch, column, value):
     return branch.import_rows({"id": ["a"], "k": [value]}, replace=True)
 
 
-@pytest.mark.parametrize(
-    "column",
-    ["p/k", pytest.param("k", marks=pytest.mark.xfail(strict=True, reason="it arrives as a replacement"))],
-)
+@pytest.mark.parametrize("column", ["p/k", "k"])
 def test_work_that_saw_a_copied_revert_merges_back(two, column):
     two.trunk.import_rows({"id": ["a"], "payload": [b"1"], "k": [1]})
     two.trunk.attach("p", {"id": ["a"], "k": [1]})
@@ -80,7 +77,6 @@ def test_work_that_saw_a_copied_revert_merges_back(two, column):
     assert cells(two.lab, column) == [2]
 
 
-@pytest.mark.xfail(strict=True, reason="a detach would take the values of the row's earlier payloads too")
 def test_so_does_a_value_of_a_corrected_row(two):
     two.trunk.import_rows({"id": ["a"], "payload": [b"1"], "k": [0]})
     two.send()
@@ -151,18 +147,55 @@ def test_a_withdrawal_that_returns_by_another_way_is_named(two, tmp_path, name):
         two.send(back=True)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a detach on a branch from before the first copy is neither carried nor named"
-)
-def test_so_is_a_detach_that_cannot_be_carried(two):
-    two.trunk.import_rows({"id": ["a"]})
-    two.trunk.attach("p", {"id": ["a"], "k": [1]})
-    two.lab.create_branch("early", "main").detach("p")
-    two.trunk.import_rows({"id": ["b"]})
+@pytest.mark.parametrize("how", ["detach", "revert", "replace and detach", "correct and detach"])
+def test_so_is_a_detach_that_cannot_be_carried(two, how):
+    two.trunk.import_rows({"id": ["a", "kept"]})
+    attached = two.trunk.attach("p", {"id": ["a"], "k": [1]})
+    early = two.lab.create_branch("early", "main")
+    if " and " in how:
+        change(early, "p/k" if "replace" in how else "k", 2)
+    two.lab.revert(attached.id, "early") if how == "revert" else early.detach("p")
+    two.trunk.attach("p", {"id": ["kept"], "k": [1]})
     two.send()
     two.lab.pin("early", "work")
-    with pytest.warns(UserWarning, match="p/k"):
-        two.lab.copy("work", two.laptop)
+    for _ in range(2):
+        with pytest.warns(UserWarning, match="the detach of 'p/k' from 'a', which .* detach them") as caught:
+            two.lab.copy("work", two.laptop)
+        assert (caught[0].message.ids, caught[0].message.detached) == ([], {"p/k": ["a"]})
+
+
+@pytest.mark.filterwarnings("error:the copy")
+def test_but_not_one_that_was_carried(two):
+    two.trunk.import_rows({"id": ["a", "b"], "payload": [b"1", b"1"]})
+    two.trunk.attach("p", {"id": ["a", "b"], "k": [1, 1]})
+    two.send()
+    two.lab.create_branch("side", "main").import_rows({"id": ["c"]})
+    two.lab.pin("side", "release")
+    two.lab.copy("release", two.laptop)
+    two.trunk.detach("p", ids=["a"])
+    two.trunk.import_rows({"id": ["b"], "payload": [b"2"]}, replace=True)
+    two.send()
+    two.laptop.merge("release", "main")
+    assert not two.laptop.snapshot("main").keys()
+
+
+@pytest.mark.parametrize("hidden_by", ["a removal", "new audio"])
+@pytest.mark.parametrize("steps", ["dhs", "hds", "hsds"])
+def test_a_detached_value_does_not_return_with_its_row(two, hidden_by, steps):
+    two.trunk.import_rows(row := {"id": ["a"], "payload": [b"1"]})
+    two.trunk.attach("p", {"id": ["a"], "k": [1], "kept": [2]})
+    two.send()
+    for step in steps:
+        if step == "s":
+            two.send()
+        elif step == "d":
+            two.trunk.detach("p", ["k"])
+        elif hidden_by == "a removal":
+            two.trunk.remove(["a"])
+        else:
+            two.trunk.import_rows(row | {"payload": [b"2"]}, replace=True)
+    two.work.import_rows(row, restore=True)
+    assert two.laptop.snapshot("main").keys() == {"p/kept": 1}
 
 
 def test_a_row_is_restored_as_it_was_before_a_correction_that_never_travelled(two):

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
+from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
@@ -35,6 +36,28 @@ async def shown(
         contents = await value_revisions.names_at(engine.segments, key, stored[rows != 0])
     named = pa.table({"id": ids.filter(rows != 0), "content": contents.cast(pa.binary())})
     return named.append_column("payload", payloads.cast(pa.binary())) if with_payloads else named
+
+
+async def all_values(engine: Engine, version: Version, ids: pa.Array) -> pa.Table:
+    """Those of every key, for every payload that these ids have or had."""
+    found = await _find(engine, version, claim_ids(engine.store.secret, ids))
+    had = await row_revisions.anchors_of(engine.segments, found)
+    ids = ids.take(np.repeat(np.arange(len(ids)), list(map(len, had))))
+    payloads = pa.array([name for each in had for name in each], pa.binary())
+    anchors = np.array([row for each in had for row in each.values()], np.int64)
+    parts = [_SCHEMA.append(pa.field("column", pa.string())).empty_table()]
+    for producer, keys in version.keys_by_producer().items():
+        for key, stored in (await lookup.find_values(engine, version, producer, keys, anchors)).items():
+            if len(at := np.flatnonzero(stored)):
+                contents = await value_revisions.names_at(engine.segments, key, stored[at])
+                named = [
+                    ids.take(at),
+                    contents,
+                    payloads.take(at),
+                    pa.repeat(key_column(producer, key), len(at)),
+                ]
+                parts.append(pa.table(named, parts[0].schema))
+    return pa.concat_tables(parts)
 
 
 async def may_be_kept_out(engine: Engine, version: Version, ids: pa.Array, producer: str, key: str) -> Mask:

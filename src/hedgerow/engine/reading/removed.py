@@ -33,12 +33,15 @@ async def withdrawn(engine: Engine, versions: Sequence[Version], ids: pa.Array) 
     return ids.filter(is_withdrawn)
 
 
-async def page(engine: Engine, version: Version, after: int) -> pa.Table:
+async def page(engine: Engine, version: Version, after: int, with_shown: bool = False) -> pa.Table:
     """Those in the next segments of revisions that have any, with the last one's number. An id may come again."""
     async for revisions in _revisions(engine, version, after):
         anchors = await row_revisions.anchors_of(engine.segments, lookup.Found(revisions * 0, revisions))
         rows = distinct(np.array([min(each.values()) for each in anchors if each], np.int64))
-        if len(rows) and len(ids := await among(engine, version, await lookup.ids_at(engine, rows))):
+        if not len(rows):
+            continue
+        ids = await lookup.ids_at(engine, rows)
+        if with_shown or len(ids := await among(engine, version, ids)):
             return pa.table({"id": ids, "segment": np.full(len(ids), revisions[-1] >> POSITION_BITS)})
     return pa.table({"id": pa.array([], pa.string()), "segment": np.zeros(0, np.int64)})
 

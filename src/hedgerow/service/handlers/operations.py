@@ -159,7 +159,9 @@ async def detach(engine: Engine, permit: Permit, request: messages.Detach, data:
         engine,
         intent_of(permit, request, intake.digest),
         [request.branch],
-        lambda attempt: undo.detach(attempt, request.branch, request.producer, request.keys, ids),
+        lambda attempt: undo.detach(
+            attempt, request.branch, request.producer, request.keys, ids, request.payloads
+        ),
     )
 
 

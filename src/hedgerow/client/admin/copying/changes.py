@@ -87,11 +87,11 @@ class Base(NamedTuple):
             # A withdrawal is of the id, though each store made it on the row that it had then.
             out -= NONE if column else withdrawn(ours, out & returning)
             dropped |= out - kept_out(ours, pin, out, column)
-        replaced = _replaced(source, ours, pin, (dropped & changes.earlier) - changes.lost)
+        replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         return cls(theirs, changes, dropped, there - dropped, replaced)
 
 
-def _replaced(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:
+def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:
     """The pin has had what the base shows, if that is as it was where their pasts last met."""
     if not ids:
         return {}

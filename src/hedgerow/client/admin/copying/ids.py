@@ -18,6 +18,7 @@ from hedgerow.service.messages import Take
 from hedgerow.service.questions import KeptOut, ListRemoved, Locate, NameCells
 
 _PART_IDS = 1 << 15
+_IDS_WITH_ALL_KEYS = 1 << 11
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,10 +49,10 @@ class Ids:
     def digest(self) -> str:
         return blake3(b"".join(map(pa.Buffer.to_pybytes, self.array.sort().buffers()[1:]))).hexdigest()
 
-    def parts(self) -> Iterator[pa.Table]:
+    def parts(self, size: int = 0) -> Iterator[pa.Table]:
         """Each fits any request."""
-        for start in range(0, len(self), _PART_IDS):
-            yield pa.table({"id": self.array[start : start + _PART_IDS].cast(pa.string())})
+        for start in range(0, len(self), size := size or _PART_IDS):
+            yield pa.table({"id": self.array[start : start + size].cast(pa.string())})
 
 
 NONE = Ids.of([])
@@ -74,10 +75,10 @@ def known(snapshot: Snapshot, ids: Ids) -> Ids:
     return shown(snapshot, ids) | Ids.of(_answers(snapshot, ListRemoved(snapshot.id), ids))
 
 
-def removed(snapshot: Snapshot) -> Ids:
+def removed(snapshot: Snapshot, or_revised: bool = False) -> Ids:
     """All that it has removed, be it by `remove` or by a revert."""
     pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})
-    while page := snapshot.session.fetch(ListRemoved(snapshot.id, after), none):
+    while page := snapshot.session.fetch(ListRemoved(snapshot.id, after, with_shown=or_revised), none):
         pages.append(page)
         after = page["segment"][0].as_py()
     return Ids.of(pages)
@@ -87,17 +88,32 @@ def withdrawn(snapshot: Snapshot, ids: Ids) -> Ids:
     return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True), ids))
 
 
-def revised(snapshot: Snapshot, ids: Ids) -> Ids:
-    """Those whose rows were ever removed or replaced."""
-    return Ids.of(_answers(snapshot, KeptOut(snapshot.id), ids))
+def revised(snapshot: Snapshot, ids: Ids, column: str = "") -> Ids:
+    """Those whose rows, or values of a key, were ever removed or replaced."""
+    return Ids.of(_answers(snapshot, KeptOut(snapshot.id, *_owner(column)), ids))
 
 
 def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose row in the pin, or whose value of a key, is kept out by a removal in another commit."""
     request = KeptOut(keeper.id, *_owner(column))
-    doubtful = Ids.of(_answers(keeper, request, ids))
+    doubtful = revised(keeper, ids, column)
     named = filter(len, _answers(pin, NameCells(pin.id, *_owner(column), True), doubtful))
     return Ids.of(keeper.session.fetch(request, each) for each in named)
+
+
+def values_kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids) -> Iterator[tuple[str, pa.Table]]:
+    """The same for all the values of these ids, hidden ones too: a column, and each one's "id" and "payload"."""
+    for part in ids.parts(_IDS_WITH_ALL_KEYS):
+        named = pin.session.fetch(NameCells(pin.id, all_values=True), part)
+        for column in named["column"].unique().to_pylist():
+            asked = named.filter(pc.field("column") == column).drop_columns("column")
+            yield column, keeper.session.fetch(KeptOut(keeper.id, *_owner(column)), asked)
+
+
+def payloads_of(snapshot: Snapshot, ids: Ids) -> Iterator[pa.Table]:
+    """The "id" of each row that it shows, and the name of its "payload"."""
+    request = NameCells(snapshot.id, with_payloads=True)
+    return (snapshot.session.fetch(request, part) for part in ids.parts(_IDS_WITH_ALL_KEYS))
 
 
 def compare(old: Snapshot, new: Snapshot, ids: Ids, column: str = "") -> tuple[Ids, Ids]:

@@ -21,8 +21,8 @@ from hedgerow.client.admin.copying.ids import (
     known,
     read,
     removed,
-    revised,
     shown,
+    values_kept_out,
     with_one_payload,
     withdrawn,
 )
@@ -62,6 +62,7 @@ class LaterCopy:
             self._join(self._scratch.without(base.twin.id, base.dropped))
         for base in self._bases:
             self._repeat(base.twin, "", base.replaced.get("", NONE))
+        self._take_back(_union(base.changes.changed for base in self._bases))
         self._take_away(self._work)
         rows = _union(base.changes.written | base.dropped for base in self._bases)
         self._write_rows(rows, self._work)
@@ -107,6 +108,15 @@ class LaterCopy:
         for table in in_steps(read(twin, ids, ["id", column] if column else row_columns(twin))):
             with suppress(Conflict):
                 (self._work.attach if column else self._work.put)(table)
+
+    def _take_back(self, changed: Ids) -> None:
+        """What the sender undid arrives as undone, and not as merely replaced, or hidden with its row."""
+        head = self._work.head()
+        for column, named in values_kept_out(
+            self._pin, head, changed | self._lost | removed(head, or_revised=True)
+        ):
+            self._work.detach_named(column, named)
+        self._work.remove(kept_out(self._pin, head, changed), withdraws=False)
 
     def _take_away(self, writer: Writer) -> None:
         """A row that only a revert took is not withdrawn, so that the corrected job can import it again."""
@@ -159,9 +169,9 @@ class LaterCopy:
         head, groups = self._work.head(), dict[str, tuple[Ids, list[str]]]()
         for column, ids in asked.items():
             differing, lacking = compare(head, self._pin, ids, column)
-            # A value that the sender took back arrives so. But a detach would take those of earlier payloads too.
             undone = kept_out(self._pin, head, differing, column) if head.count(column) else NONE
-            self._work.detach(column, lacking | (undone - revised(head, undone)))
+            if lacking or undone:
+                self._work.detach_shown(column, lacking | undone)
             groups.setdefault(differing.digest(), (differing, []))[1].append(column)
         for ids, group in groups.values():
             for columns in by_owner(group):

@@ -1,12 +1,27 @@
-"""Withdrawals that a copy cannot carry: no pin that it builds on has the sample, but another pin there does."""
+"""Withdrawals and detaches that a copy cannot carry: only pins that it does not build on show what they took."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import cache
+from itertools import chain
+from typing import NamedTuple
 
 import pyarrow.compute as pc
 
+from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.outcomes import RefInfo
-from hedgerow.client.admin.copying.ids import Ids, removed, shown, withdrawn
+from hedgerow.client.admin.copying.changes import replaced_since
+from hedgerow.client.admin.copying.ids import (
+    NONE,
+    Ids,
+    kept_out,
+    removed,
+    revised,
+    shown,
+    with_one_payload,
+    withdrawn,
+)
+from hedgerow.client.admin.copying.pasts import Past, commit_at, restored
 from hedgerow.client.admin.copying.twins import Twin, noted
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
@@ -19,19 +34,36 @@ class LeftBehind(UserWarning):
     copy: str
     """Its name and its store."""
     ids: list[str]
+    """The withdrawn ones."""
+    detached: dict[str, list[str]]
+    """By column, the ids whose values a detach or a revert took."""
     shown_by: str
-    """One of the other store's pins that shows the first."""
+    """One of the other store's pins that shows some of that."""
 
     def brief(self, most: int) -> str:
-        more = f" and {len(self.ids) - most:,} more" if len(self.ids) > most else ""
-        return f"the withdrawal of {', '.join(map(repr, self.ids[:most]))}{more}"
+        parts = [f"the withdrawal of {_some(self.ids, most)}"] if self.ids else []
+        parts += [f"the detach of {key!r} from {_some(ids, most)}" for key, ids in self.detached.items()]
+        return "; ".join(parts[:most]) + ("; and more" if len(parts) > most else "")
 
     def __str__(self) -> str:
+        undo = " or ".join(["remove"] * bool(self.ids) + ["detach"] * bool(self.detached))
         return (
             f"the copy {self.copy} is pinned and can be read, but it left behind {self.brief(_MOST_NAMED)}, which "
             f"other pins there show, such as {self.shown_by!r}. A merge of the copy removes none of them, so "
-            "remove them there too"
+            f"{undo} them there too"
         )
+
+
+def _some(ids: list[str], most: int) -> str:
+    return ", ".join(map(repr, ids[:most])) + (f" and {len(ids) - most:,} more" if len(ids) > most else "")
+
+
+class _Other(NamedTuple):
+    """A pin of the store that receives, which may show the sender's samples."""
+
+    name: str
+    pin: Snapshot
+    twin: Snapshot | None
 
 
 def unsent(pin: Snapshot, copied: Snapshot) -> Ids:
@@ -46,20 +78,53 @@ def find(
     pins: tuple[Collection[RefInfo], Collection[RefInfo]],
     twins: list[Twin],
 ) -> LeftBehind | None:
-    """`pins` are those of each store. The one that receives is told no id: its pins are read, or their twins asked."""
-    ours, found = {twin.theirs: twin.ours for twin in twins}, dict[str, str]()
+    """`pins` are those of each store."""
+    ours = {twin.theirs: Snapshot(pin.session, twin.ours) for twin in twins}
     # A copy that came from a third store may hold what any of the receiver's own pins gave away.
-    last, is_relayed = None, any(noted(ref) and ref.head not in ours.values() for ref in pins[0])
-    for ref in pins[1] if lacking else ():
-        if ref.head in ours:
-            ids = shown(Snapshot(pin.session, ours[ref.head]), lacking)
-        elif noted(ref) or is_relayed:
-            ids, last = _new_in(snapshot := Snapshot(copied.session, ref.head), last, lacking), snapshot
-        else:
-            continue
-        found |= dict.fromkeys(ids.array.to_pylist(), ref.name)
+    is_relayed = bool({ref.head for ref in pins[0] if noted(ref)} - {twin.ours for twin in twins})
+    others = [
+        _Other(ref.name, Snapshot(copied.session, ref.head), ours.get(ref.head))
+        for ref in pins[1]
+        if ref.head in ours or noted(ref) or is_relayed
+    ]
+    found, shown_by = dict[str, Ids](), ""
+    for other, column, ids in chain(_detaches(pin, copied, others), _withdrawals(lacking, others)):
+        if ids:
+            found[column], shown_by = found.get(column, NONE) | ids, other
+    listed = {column: sorted(ids.array.to_pylist()) for column, ids in sorted(found.items())}
     copy = f"{name!r} in {copied.session.target!r}"
-    return LeftBehind(copy, sorted(found), found[min(found)]) if found else None
+    return LeftBehind(copy, listed.pop("", []), listed, shown_by) if found else None
+
+
+def _withdrawals(lacking: Ids, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
+    """The store that receives is told no id: its pins are read, or their twins asked."""
+    last = None
+    for name, theirs, twin in others if lacking else ():
+        yield name, "", shown(twin, lacking) if twin else _new_in(theirs, last, lacking)
+        last = last if twin else theirs
+
+
+def _detaches(pin: Snapshot, copied: Snapshot, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
+    """The values of the pin's rows that a merge of the pin would take from another, and one of its copy would not."""
+
+    @cache
+    def emptied(column: str) -> Ids:
+        return revised(pin, Ids.of(pin.missing(*producer_and_key(column))), column)
+
+    built_on = Past(target := Store(copied.session), copied.id, past_subsets=False)
+    for name, theirs, twin in others:
+        for column in () if built_on.has(commit_at(target, theirs.id)) else theirs.keys():
+            ids = _taken(pin, twin or theirs, with_one_payload(pin, twin or theirs, emptied(column)), column)
+            yield name, column, ids - _taken(copied, theirs, ids, column)
+
+
+def _taken(new: Snapshot, old: Snapshot, ids: Ids, column: str) -> Ids:
+    """Those whose value in `old` the other has undone. Only one store's history shows a replacement or a restore."""
+    taken, store = kept_out(new, old, ids, column), Store(new.session)
+    if new.session is not old.session:
+        return taken
+    replaced = replaced_since(store, old, new, ids - taken).get(column, NONE)
+    return replaced | (taken - restored(store, old.id, new.id, revised(old, taken, column), column))
 
 
 def _new_in(pin: Snapshot, read: Snapshot | None, ids: Ids) -> Ids:

@@ -5,6 +5,7 @@ from datetime import datetime
 
 import pyarrow as pa
 
+from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.ids import NONE, Ids, known
 from hedgerow.client.admin.copying.twins import Twin
@@ -101,12 +102,13 @@ def _ways(store: Store, pin: str, ids: Ids, is_end: Callable[[Commit], bool]) ->
                 passing[parent] = here if len(here) == len(ids) else other | here
 
 
-def restored(store: Store, base: str, pin: str, ids: Ids) -> Ids:
-    """Of rows that a base shows and the pin has removed: those for which the base has seen each such removal."""
+def restored(store: Store, base: str, pin: str, ids: Ids, column: str = "") -> Ids:
+    """Of rows or values that a base shows and the pin has removed: those whose every removal the base has seen."""
+    cell = producer_and_key(column) if column else (None, None)
 
     def removals(ref: str, id: str) -> set[str]:
         own = (each for each in store.history(ref, id) if each.state != "left out")
-        return {each.commit.id for each in own if each.is_removal and not each.producer}
+        return {each.commit.id for each in own if each.is_removal and (each.producer, each.key) == cell}
 
     is_seen = [removals(pin, id) <= removals(base, id) for id in ids.array.to_pylist()]
     return Ids(ids.array.filter(pa.array(is_seen, pa.bool_())))

@@ -9,7 +9,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import MEASURES, SUPERSEDES, is_key_column, key_column, producer_and_key
-from hedgerow.client.admin.copying.ids import Ids
+from hedgerow.client.admin.copying.ids import Ids, payloads_of, revised
 from hedgerow.client.op_ids import signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch
@@ -66,6 +66,22 @@ class Writer:
         for part in [pa.table({"id": pa.array([], pa.string())})] if ids is None else ids.parts():
             self._send(messages.Detach, self.branch.name, producer, [key], ids is None, data=part)
 
+    def detach_shown(self, column: str, ids: Ids) -> None:
+        """It spares the values of their earlier payloads."""
+        have_others = revised(head := self.head(), ids)
+        self.detach(column, ids - have_others)
+        for named in payloads_of(head, have_others):
+            self.detach_named(column, named)
+
+    def detach_named(self, column: str, named: pa.Table) -> None:
+        """The value of each "id" for one "payload". A write can name an id only once."""
+        producer, key = producer_and_key(column)
+        left = list(zip(named["id"].to_pylist(), named["payload"].to_pylist(), strict=True))
+        while some := dict(left):
+            ids = pa.table({"id": list(some)})
+            self._send(messages.Detach, self.branch.name, producer, [key], False, some, data=ids)
+            left = [(id, payload) for id, payload in left if some[id] != payload]
+
     def detach_hidden(self, producer: str, key: str, ids: Ids) -> None:
         """A key that no row shows must be declared before a detach can name it."""
         column = key_column(producer, key)
@@ -78,7 +94,9 @@ class Writer:
         Call it once the rows are the pin's. A value that is hidden by then may have been detached by nobody, and stays.
         """
         for column in filter(is_key_column, odd_columns(head := self.head(), self.pin)):
-            self.detach(column, Ids.of(head.scan(["id"])) - Ids.of(head.missing(*producer_and_key(column))))
+            self.detach_shown(
+                column, Ids.of(head.scan(["id"])) - Ids.of(head.missing(*producer_and_key(column)))
+            )
         self.free_key_types()
 
     def free_key_types(self) -> None:
