@@ -14,6 +14,7 @@ A hold lapses after 10 s of silence. A full collection becomes due once the last
 **Cost.** While such a pass runs, or hangs, the store keeps up to all that it had at that instant. `gc` says so. Each deletion of the collector's reads the holds first.
 
 **Open.** A process that may only read a folder cannot leave a hold there. Its error says so.
+No way of copying can make up for that. If every instant has objects that are deleted sooner than they can be read, only the collector can help. It must then hear of the reader, and a reader that changes nothing in the folder cannot be heard on another host.
 
 | not built | why |
 | --- | --- |
