@@ -11,4 +11,6 @@
 
 **Cause.** `first_rows` in `collect/linked.py` reads the commit that wrote each segment with links. A backup leaves out packs that are condemned or gone, while their segments are still in its log.
 
-**Open.** [The script](scripts/links_of_a_commit_that_is_gone_stop_check_and_restore.py) has both stories.
+**Fix.** A collected commit has no links. If it is lost, all the rows of its segment count, since a merge may show them.
+
+**Test.** `test_links_are_found_though_the_commit_that_wrote_them_is_lost` in `tests/corpus/test_links_keep_bytes.py`. [The script](scripts/links_of_a_commit_that_is_gone_stop_check_and_restore.py) first showed it.

@@ -180,7 +180,7 @@ def test_a_value_that_a_revert_changed_while_hidden_arrives_once_a_pin_shows_it(
     lab.revert(mistake.id, "main")
     lab.copy(lab.pin("main", "hidden") and "hidden", laptop)
     cut(laptop.create_branch("look", "hidden"), b"1")
-    assert laptop.snapshot("look").get(["a"])["p/k"].to_pylist() == [2]
+    assert not laptop.snapshot("look").keys()
     cut(main, b"1")
     lab.copy(lab.pin("main", "shown") and "shown", laptop)
     laptop.merge("shown", "main")
