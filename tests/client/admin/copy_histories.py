@@ -300,12 +300,14 @@ class History:
             return id not in content(store, base) and any(it.state not in ("current", "equal") for it in past)
 
         def unexplained(store, base, refusal):
-            if any(each.reverted and each.id in str(refusal) for each in store.log(base, merged=True)):
-                return set()  # That store has reverted a merge of this work.
-            cells = refusal.cells.to_pylist()
+            work, cells = {each.id for each in store.log(name, merged=True)}, refusal.cells.to_pylist()
+            reverts = [it for it in store.log(base, merged=True) if it.reverted and it.id in str(refusal)]
+            if any(work.intersection(next(store.log(it.reverted)).parents[1:]) for it in reverts):
+                # That store has reverted a merge of this work. Such a refusal names no sample.
+                cells = [each for each in cells if each["id"]]
             return {(each["id"], each["key"]) for each in cells if not is_stale(store, each["id"], base)}
 
-        for base in bases[-3:]:
+        for base in bases:
             home, away = (self.try_merge(store, name, base) for store in (sender, receiver))
             if isinstance(home, Exception):
                 differing = set() if isinstance(away, Exception) else unexplained(sender, base, home)
