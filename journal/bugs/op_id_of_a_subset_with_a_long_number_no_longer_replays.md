@@ -8,4 +8,4 @@
 
 **Cause.** `_literal` in `filters/text.py` now reads such a number as a decimal, so the request has another fingerprint.
 
-**Kept, as a change with an upgrade step.** On a column of decimals the two filters choose other rows, which is the bug that was fixed, so they are different requests. The refusal writes nothing. [The script](scripts/op_id_of_a_subset_with_a_long_number_no_longer_replays.py) shows it.
+**Open.** [The script](scripts/op_id_of_a_subset_with_a_long_number_no_longer_replays.py) shows it.
