@@ -8,6 +8,6 @@
 
 **Cause.** `admission.own_entry` can match the entry with the folder's mark only through the saved map. `_Supervisor.run` learns the map from the others, but `Folder.take` then refuses the mark before `identify` is asked. By reading, a damaged `map` does the same.
 
-**Script.** `scripts/node_with_a_new_address_exits_without_its_map.py`.
+**Fix.** With no map, a nameless entry takes the id in its mark, unless the file lists that machine elsewhere.
 
-**Open.**
+**Test.** `test_a_machine_with_no_name_keeps_its_folder_at_a_new_address`. [The script](scripts/node_with_a_new_address_exits_without_its_map.py) first showed it.

@@ -12,6 +12,6 @@
 **Cause.** `Local.follow` does not know that an entry with a new address stands for a machine of the map, so it lists that machine again.
 `entries.by_id` pairs such entries in order with the machines that are not retired. Once the first is retired, its entry goes to the second machine, the second's to the third, and so on. Every process then calls each peer at another's address.
 
-**Script.** `scripts/retiring_a_machine_after_new_addresses_stops_the_cluster.py`.
+**Fix.** An entry stands first for the machine that the map has at its address, retired or not. `Local.follow` uses the same match.
 
-**Open.**
+**Test.** `tests/cluster/node/test_who_a_node_is.py`. [The script](scripts/retiring_a_machine_after_new_addresses_stops_the_cluster.py) first showed it.

@@ -16,6 +16,7 @@ from typing import Any, TypeVar, cast
 
 import aiohttp
 
+from hedgerow.cluster.map.entries import entry_ids
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.folder import marked_id
 from hedgerow.cluster.node.map_copies import saved_map
@@ -200,8 +201,9 @@ class Local:
         """List the map's machines in the cluster file and in `cluster.json`, and stop those that have left."""
         with ports.locked(self.folder):
             self.cluster, own_host = config.load(self.file), self.runs_here() and self.host()
+            ids = entry_ids(self.cluster.nodes, map)
             wanted: dict[str, setup.Settings] = {
-                it.id: {} for it in self.cluster.nodes if not map.machine(it.id)
+                it.id: {} for it in self.cluster.nodes if it.id not in ids.values()
             }
             for it in map.machines:
                 name, _, serial = it.id.partition("+")
@@ -211,8 +213,10 @@ class Local:
                 if it.state != "retired" and it.name == name and not is_succeeded:
                     entry = {"name": name, "host": it.host, "port": it.port, "serial": serial}
                     entry["data"] = name * (it.host == own_host)
-                    if it.stays or any(node.id == it.id for node in self.cluster.nodes):
-                        wanted[it.id] = {key: cast(str | int, value) for key, value in entry.items() if value}
+                    if it.stays or any(node.id == ids[it.id] for node in self.cluster.nodes):
+                        wanted[ids[it.id]] = {
+                            key: cast(str | int, value) for key, value in entry.items() if value
+                        }
             seeds.rewrite(self.file, wanted)
             self.cluster = config.load(self.file)
             if self.runs_here():

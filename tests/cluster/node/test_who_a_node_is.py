@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hedgerow import InvalidInput
+from hedgerow.cluster.local import Local
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap
@@ -41,9 +42,34 @@ def test_a_machine_with_no_name_keeps_its_folder_at_a_new_address(tmp_path, host
         Folder(after, me := admission.own_entry(after, host)).take()
         assert (admission.identify(me, map).id, me.host) == (old.id, host)
         assert [it.host for it in LiveMap(after, me, map, None).nodes.values()] == list(hosts)
+        (tmp_path / me.data / "map").unlink()
+        assert admission.own_entry(after, host).id == old.id
         shutil.rmtree(me.data)
         moved = changes.moved(map, old.id, host, me.ports["front"])
         assert admission.identify(admission.own_entry(after, host), moved).id == old.id
+
+
+def readdressed(folder):
+    """All four have told the map of new addresses, and the first is retired."""
+    cluster, map = grown(folder)
+    for node, host in zip(cluster.nodes, "wxyz", strict=True):
+        map = changes.moved(map, node.id, host, node.ports["front"])
+    return replace(map, machines=(replace(map.machines[0], state="retired"), *map.machines[1:]))
+
+
+@pytest.mark.parametrize("hosts", ["wxyz", "wxqz", "pqrs"])
+def test_the_entry_of_a_retired_machine_passes_to_no_other(tmp_path, hosts):
+    map, cluster = readdressed(tmp_path), parse(tmp_path, hosts[:3], hosts[3])
+    me = replace(cluster.nodes[3], id=map.machines[3].id)
+    assert [it.host for it in LiveMap(cluster, me, map, None).nodes.values()] == list(hosts[1:])
+
+
+def test_a_command_lists_no_machine_twice_that_has_a_new_address(tmp_path):
+    map = readdressed(tmp_path)
+    entries = (f'[[nodes]]\nhost = "{host}"\n' for host in "wxy")
+    (tmp_path / "cluster.toml").write_text('data = "/data"\n' + "".join(entries))
+    (local := Local(tmp_path)).follow(map)
+    assert [it.host for it in local.cluster.nodes] == list("xyz")
 
 
 @pytest.mark.parametrize("state", ["active", "dead", "joining"])

@@ -30,6 +30,9 @@ def own_entry(cluster: Cluster, name: str) -> Node:
         and by_id(cluster.nodes, saved).get(machine.id) is me
     ):
         return replace(me, id=machine.id, name=machine.name) if machine.id != me.id else me
+    is_alike = marked and me.name == me.host and marked.partition("+")[2] == me.serial
+    if marked and is_alike and not saved and all(it.id != marked for it in cluster.nodes):
+        return replace(me, id=marked, name=marked.partition("+")[0])
     return me
 
 
