@@ -10,4 +10,17 @@
 
 A process that has slept starts again, which forgets every cache at once. At first it did so immediately, and clients then could not tell whether their write had landed. It now takes a second to refuse ended tokens, if none of their calls has run.
 
-A call that is merely 1.5 s late is sent twice. A read that needs no call to the refs can still be answered for a revoked token, for up to 2 s after waking.
+A call that is merely 1.5 s late is sent twice.
+
+## Reads
+
+A read by a commit's id calls no member, so a revoked token could read for 2 s after the waking. A front that has heard nothing since cannot know, so any fix costs a message.
+
+| option | why not, or why |
+| --- | --- |
+| The client sends its time | The holder of a revoked token can lie. |
+| Read the tokens for each request | It loads the leader, and reads would wait for elections. |
+| Ask one member's clock | It may have slept too. |
+| **Ask the fewest that make a majority** | One call on three nodes, two on five, and none on one. Reads that come together share them. |
+
+It costs a round trip for each request that is no write, unless it has `admin.token`. A node that is cut off now refuses those at once, where it served them for up to 2 s.

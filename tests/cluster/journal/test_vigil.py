@@ -8,7 +8,7 @@ import pytest
 
 from hedgerow.cluster.front import access
 from hedgerow.cluster.journal import vigil
-from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.errors import Unavailable
 from hedgerow.service.tokens import digest_of
 
 machine = ContextVar("machine", default="a")
@@ -21,10 +21,12 @@ class Woken(Exception):
 class Members:
     """The caller is on the machine `a`."""
 
-    def __init__(self, monkeypatch):
-        self.wall, self.monotonic = dict.fromkeys("abc", 1e9), {"a": 10.0, "b": 500.0, "c": 9000.0}
+    def __init__(self, monkeypatch, names="abc"):
+        self.monotonic = {"a": 10.0, "b": 500.0, "c": 9000.0, "d": 70.0, "e": 800.0}
+        self.wall = dict.fromkeys(self.monotonic, 1e9)
         self.down, self.ran, self.polls = "", [], 0
-        self.live = SimpleNamespace(voters=lambda: [SimpleNamespace(id=it) for it in "abc"])
+        voters = [SimpleNamespace(id=it, name=it) for it in names]
+        self.live = SimpleNamespace(voters=lambda: voters, me=SimpleNamespace(id="a", name="a"))
         clocks = SimpleNamespace(
             time=lambda: self.wall[machine.get()], monotonic=lambda: self.monotonic[machine.get()]
         )
@@ -32,6 +34,9 @@ class Members:
         self._vigil = vigil.Vigil(self, self._wake)
         self.send()
         self.ran, self.polls = [], 0
+
+    def healthy_first(self, nodes, _):
+        return nodes
 
     def _wake(self):
         raise Woken
@@ -94,15 +99,29 @@ def test_a_prompt_call_costs_no_other_and_a_slow_one_runs_once(monkeypatch):
     assert (members.send(seconds_on_the_way=5), members.ran) == (b"done", [b"write"] * 2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a call to a member shows the sleep"
+@pytest.mark.parametrize("voters, calls", [("a", 0), ("abc", 1), ("bcd", 2), ("abcde", 2)])
+def test_reads_that_come_together_share_the_fewest_calls(monkeypatch, voters, calls):
+    async def read():
+        await asyncio.gather(*(members._vigil.confirm() for _ in range(10)))
+
+    members = Members(monkeypatch, voters)
+    asyncio.run(read())
+    assert members.polls == calls
+    for members.down in voters[1:]:
+        asyncio.run(read())
+
+
+@pytest.mark.parametrize(
+    "voters, awake", [("abc", "bc"), ("b", "b"), *(("abcde", it) for it in ("bcd", "bce", "bde", "cde"))]
 )
-def test_a_front_that_has_slept_refuses_a_revoked_token_with_no_call_to_a_member(monkeypatch):
+def test_a_front_that_has_slept_serves_no_read_by_its_old_list_of_tokens(monkeypatch, voters, awake):
+    members = Members(monkeypatch, voters)
     valid = [SimpleNamespace(digest=digest_of("token"), caller=lambda: SimpleNamespace(expires=None))]
     monkeypatch.setattr(access, "unrevoked_tokens", lambda _: asyncio.sleep(0, valid))
     monkeypatch.setattr(access, "monotonic", lambda: 0)
-    tokens = access.Tokens("admin", lambda: None, None)
+    tokens = access.Tokens("admin", lambda: None, None, members._vigil)
     asyncio.run(tokens.caller("token"))
     valid.clear()
-    with pytest.raises(Unauthorized):
+    members.advance(awake, 25, 25)
+    with pytest.raises(Woken):
         asyncio.run(tokens.caller("token"))

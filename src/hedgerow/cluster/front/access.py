@@ -8,6 +8,7 @@ from functools import lru_cache
 from time import monotonic
 
 from hedgerow.api.access import Caller
+from hedgerow.cluster.journal.vigil import Vigil
 from hedgerow.errors import Unauthorized
 from hedgerow.service.handlers.tokens import unrevoked_tokens
 from hedgerow.service.tokens import FIRST_ADMIN, digest_of
@@ -27,7 +28,9 @@ class Tokens:
         admin_token: str,
         refs: Callable[[], Refs],
         now_against: Callable[[datetime], Awaitable[datetime]],
+        vigil: Vigil | None = None,
     ) -> None:
+        self._vigil = vigil
         self._admin = digest_of(admin_token)
         self._refs = refs
         self._now_against = now_against
@@ -35,7 +38,7 @@ class Tokens:
         self._as_of = self._last_try = float("-inf")
         self._reading: asyncio.Task[None] | None = None
 
-    async def caller(self, token: str) -> Caller:
+    async def caller(self, token: str, calls_the_refs: bool = False) -> Caller:
         """Raises `Unavailable`, rather than trust an old list, if the refs cannot be reached."""
         digest, now = _digest_of(token), monotonic()
         if hmac.compare_digest(digest, self._admin):
@@ -47,6 +50,8 @@ class Tokens:
             await asyncio.shield(self._reading)
         if digest not in self._valid:
             raise Unauthorized("the token is not valid for this cluster, or has been revoked")
+        if self._vigil and not calls_the_refs:  # After a suspension, the list and the time only look fresh.
+            await self._vigil.confirm()
         if (caller := self._valid[digest]).expires:
             caller.require_valid(await self._now_against(caller.expires))
         return caller

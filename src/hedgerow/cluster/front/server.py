@@ -114,7 +114,12 @@ class Front:
         self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
         self._gathering = Gathering(Loads())
         self._clock = Clock.of(peers)
-        self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
+        self._tokens = Tokens(
+            self._secrets.admin_token,
+            lambda: self._ready().refs,
+            self._clock.now_against,
+            refs.vigil if refs else None,
+        )
         self._tokens_awake = Tokens(
             self._secrets.admin_token, partial(JournalRefs, cluster, peers), Clock.of(peers).now_against
         )
@@ -270,7 +275,9 @@ class Front:
                 f"{self._me.name} runs hedgerow {version('hedgerow')}, and does not serve this client's release: "
                 "install the same one"
             )
-        caller = await self._tokens.caller(secret := http.head.authorization.removeprefix("Bearer "))
+        is_operation = issubclass(REQUESTS.get(visit.name, object), messages.Operation)
+        secret = http.head.authorization.removeprefix("Bearer ")
+        caller = await self._tokens.caller(secret, calls_the_refs=is_operation)
         visit.token = caller.token
         if path == _STATUS_PATH:
             return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
@@ -278,7 +285,7 @@ class Front:
         kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
             raise InvalidInput(f"{path!r:.80} is not a request, or came without its length")
-        if is_operation := issubclass(kind, messages.Operation):
+        if is_operation:
             caller.require("write")  # Before an upload is read.
         if size > kind.cost.most_bytes:
             raise InvalidInput(f"a request may have {kind.cost.most_bytes:,} bytes, not {size:,}")

@@ -16,15 +16,17 @@ from typing import NamedTuple, NoReturn
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, ranked
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply
 from hedgerow.cluster.settings.config import Node, majority
 from hedgerow.errors import Unavailable
-from hedgerow.util.tasks import spawn
+from hedgerow.storage.hedging import first_answer
+from hedgerow.util.tasks import Batcher, Waiting, spawn
 
 _LEAP_SECONDS = 1.0
 _LATE_SECONDS = 1.5
 _POLL_SECONDS = 10.0
+_HEDGE_SECONDS = 0.1
 _MARK = b"\xc1"
 """No MessagePack starts with it. Alone, it answers a call that was put off."""
 _HEAD = struct.Struct("<cd")
@@ -55,6 +57,7 @@ class Vigil:
         self._polling: asyncio.Task[None] | None = None
         self._polls = self._pending = 0
         self._last_run = -inf
+        self._confirmations = Batcher(self._confirm)
 
     async def send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> bytes:
         """The call runs only if this machine has not slept. One that was merely slow is sent again."""
@@ -64,6 +67,10 @@ class Vigil:
                 return answer
         await self._check()
         return await self._run(call, body)
+
+    async def confirm(self) -> None:
+        """Raise if this machine has slept. It is for an answer that needs no other call to a member."""
+        await self._confirmations.submit(None)
 
     def has_run_none_since(self, moment: float) -> bool:
         """Whether every call since then was put off."""
@@ -85,6 +92,22 @@ class Vigil:
             if answer != _MARK:
                 self._last_run = max(self._last_run, began)
         return answer
+
+    async def _confirm(self, batch: list[Waiting[None, None]]) -> None:
+        await first_answer([self._glance, self._check], _HEDGE_SECONDS)
+        for waiting in batch:
+            waiting.answer.set_result(None)
+
+    async def _glance(self) -> None:
+        """Ask the fewest members that make a majority with this machine's own."""
+        voters, me = self._peers.live.voters(), self._peers.live.me
+        others = self._peers.healthy_first(ranked(me.id, (it for it in voters if it != me)), "journal")
+        asked = others[: majority(voters) - (me in voters)]
+        readings = await asyncio.gather(*map(self._read, asked))
+        if self.has_slept or not all(
+            it and it.id in self._leads and not self._has_leapt(it) for it in readings
+        ):
+            raise Unavailable("all the members must be asked")
 
     async def _check(self) -> None:
         """A poll that is under way may have been answered before the sleep."""
