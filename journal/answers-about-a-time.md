@@ -19,7 +19,7 @@ To that host, all looks just as it does to a right clock after one fast writer. 
 | Never go by recorded clocks | Built first. One write by a clock a year ahead had `at=now` refused for a year. |
 | Every reader seals, even behind a later head | Readers with no right to write could ask nothing. |
 | Record no clocks | Once a fast stamp has passed, the times before it would get an old commit with no word. |
-| Ask the file server's clock | It is no witness on a local disk, and one more clock that can be wrong. Not built. |
+| Ask the file server's clock | It is no witness on a local disk, and a wrong one would refuse or misdate every write. Not built. |
 | **Go by recorded clocks only in a leap** | Chosen. |
 
 A *leap* is a gap of over 30 days before the next stamp, with the head less than 30 days beyond that stamp. No time in it is answered without a seal, so step 1 cannot happen there.
@@ -31,7 +31,15 @@ A commit also records the seal that it followed. Without that, a fast write turn
 At first `log --since` sealed too, and one call by a clock a year ahead dated all later commits. But it names no time whose answer must stay. So it polls, and a writer ignores a poll that is over 10 minutes ahead of both its clock and the head.
 The seals that 0.6.0 left count as polls, as its writers treated them.
 
-**Left.** `at=` or `until=` with a fast clock's own present still dates the branch's later commits. It looks exactly like a right reader before a slow writer, whose answer must stay.
-Keeping each sealed span with its commit would end that, but the list has no bound. A reader who cannot seal must give `until`, or name the head, to use `since`.
+## The disk as a third clock
+
+A fast reader before a right writer looks exactly like a right reader before a slow writer. Hosts that differ share a file server, though, which dates each new file. So where they differ by over 10 minutes, that clock decides.
+A reader that is so far ahead of it, and of the head, is refused a seal. A writer that is behind it follows a poll. It costs one empty file, and only in those cases.
+
+Taking all a folder's time from the server would be simpler. But one wrong server would then misdate every commit of hosts that are right. Now it only refuses them a time long after the head. We tested with shifted clocks, and on no real server.
+
+**Left.** One clock that is set forward and back again takes its disk with it, and nothing can tell which reading was right. After a reader has covered the later one, the writer has three choices: a date in its own future, a date that was covered, or no write until then.
+A seal takes the first, since its answer must stay. A poll takes the second, as it does for a poller that is ahead of its disk. The third would let one read stop a branch for a year.
+Keeping each sealed span with its commit would give better dates, but the list has no bound. A reader who cannot seal must give `until`, or name the head, to use `since`.
 
 **Test.** `test_no_answer_changes_whatever_the_clocks_and_the_readers_rights`, in `tests/simulation/test_late_stamps.py`.

@@ -2,6 +2,8 @@
 
 from datetime import UTC, datetime, timedelta
 from itertools import chain, repeat
+from time import time as wall
+from types import SimpleNamespace
 
 import pytest
 from lab import table
@@ -9,6 +11,7 @@ from lab import table
 import hedgerow
 from hedgerow import InvalidInput
 from hedgerow.engine import core
+from hedgerow.storage import disk_clock
 
 START, YEAR, MINUTE = datetime(2030, 1, 1, tzinfo=UTC), timedelta(days=365), timedelta(minutes=1)
 
@@ -174,6 +177,40 @@ def test_a_writer_with_a_slow_clock_changes_no_answer(store, clock):
         write(store, clock, START + MINUTE, name)
     clock.time = asked + MINUTE
     assert [store.snapshot("main", at=at).id for at in (asked, START + 1.5 * MINUTE)] == [answer, earlier]
+
+
+@pytest.fixture
+def on_host(clock, monkeypatch):
+    """Go to a host whose clock is so far ahead of the shared disk's, which reads `now`."""
+
+    def go(now, ahead=timedelta()):
+        clock.time = now + ahead
+        monkeypatch.setattr(disk_clock, "time", SimpleNamespace(time=lambda: wall() + ahead.total_seconds()))
+
+    return go
+
+
+@pytest.mark.parametrize("ahead", [11 * MINUTE, YEAR])
+def test_a_host_that_is_far_ahead_of_the_disk_seals_nothing(store, clock, on_host, ahead):
+    on_host(START + MINUTE, ahead)
+    with pytest.raises(InvalidInput, match="by the clock of the store's disk"):
+        store.snapshot("main", at=clock.time)
+    assert store.snapshot("main", at=START + MINUTE).count() == 0
+    on_host(START + 2 * MINUTE)
+    assert write(store, clock, clock.time, "after").time - clock.time < MINUTE / 2
+    on_host(START + YEAR)
+    assert store.snapshot("main", at=clock.time).count() == 1
+
+
+@pytest.mark.parametrize("fast_polls", [0, 1])
+def test_a_host_that_is_far_behind_the_disk_lands_nothing_in_a_polled_span(store, clock, on_host, fast_polls):
+    on_host(polled := START + 60 * MINUTE)
+    list(store.log("main", since=START))
+    for _ in range(fast_polls):
+        on_host(polled, YEAR)
+        list(store.log("main", since=START))
+    on_host(polled + MINUTE, -30 * MINUTE)
+    assert polled < write(store, clock, clock.time, "slow").time < polled + 5 * MINUTE
 
 
 @pytest.mark.xfail(

@@ -1,5 +1,8 @@
 """Reading and writing the commit graph."""
 
+import asyncio
+from collections.abc import Awaitable, Callable
+from datetime import timedelta
 from functools import partial
 from typing import NamedTuple
 
@@ -41,6 +44,8 @@ def _describe(commit_id: Pointer, parents: tuple[Pointer, ...], c: StoredCommit)
 class Commits:
     def __init__(self, packs: Packs, cache_bytes: int) -> None:
         self.packs = packs
+        self.disk_lead: Callable[[], Awaitable[timedelta]] = lambda: asyncio.sleep(0, timedelta())
+        """In a folder, how far the disk's clock is ahead of this host's. It decides between hosts that disagree."""
         self._packs: Cache[Pack] = Cache(cache_bytes // 2)
         self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
         self._leaf_pointers: Cache[Pointer] = Cache(_LEAF_POINTERS)

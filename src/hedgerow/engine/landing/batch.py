@@ -29,7 +29,7 @@ TICK = timedelta(microseconds=1)
 CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
 POLLS_AGREE = timedelta(minutes=10)
-"""A poll that is further ahead of both the branch and its writer was made by a wrong clock, and dates nothing."""
+"""A poll that is further ahead of the branch, its writer and the disk was made by a wrong clock, and dates nothing."""
 MOST_LATE_SECONDS = 2.0
 """A proposal that has waited longer is stamped anew, so that its time is near to when it landed."""
 
@@ -173,12 +173,15 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
     return agreeing
 
 
-def _clock(proposal: Proposal, waited: timedelta, ref: Ref) -> datetime:
+async def _clock(commits: Commits, proposal: Proposal, waited: timedelta, ref: Ref) -> datetime:
     """The time of its commit by its writer's clock, or just after what readers have covered if that is later."""
     clock = proposal.clock or proposal.time
     if waited.total_seconds() > MOST_LATE_SECONDS or ref.polled != proposal.ref.polled:
         clock += waited
     now = datetime.fromtimestamp(time.time(), UTC)  # Its planner may have been paused since.
+    is_in_doubt = ref.polled and ref.polled - max(clock, now, ref.updated) > POLLS_AGREE
+    if is_in_doubt and (lead := await commits.disk_lead()) > CLOCKS_AGREE:  # It is this writer that is slow.
+        clock = max(clock, now) + lead
     if ref.polled and ref.polled - max(clock, now, ref.updated) <= POLLS_AGREE:
         clock = max(clock, ref.polled + TICK)
     return max(clock, ref.sealed + TICK) if ref.sealed else clock
@@ -216,7 +219,7 @@ async def _chain(
         }
         # What has landed since it was planned may be later by a right clock too.
         follows = max(p.time, parent.time if parent_id == p.ref.head else p.ref.updated)
-        clock = _clock(p, waited.get(id(p), timedelta()), ref)
+        clock = await _clock(commits, p, waited.get(id(p), timedelta()), ref)
         parent = StoredCommit(
             parents=(parent_id, p.source) if p.source else (parent_id,),
             op_id=p.op_id,

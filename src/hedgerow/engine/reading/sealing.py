@@ -48,6 +48,8 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
         if time - now > CLOCKS_AGREE:
             refusal = InvalidInput if time - now > _SOON else Unavailable
             raise refusal(f"{time} has yet to come: the store's clock reads {now}")
+        if not is_poll and time - max(ref.updated, ref.sealed or ref.updated) > POLLS_AGREE:
+            await _require_disks_assent(engine, ref, time, now)
         if time > now:  # It may have passed by the caller's clock.
             await asyncio.sleep((time - now).total_seconds())
             now = time
@@ -72,6 +74,15 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
                     f"In place of the branch, name the commit {ref.head}, which is its head",
                 )
             raise
+
+
+async def _require_disks_assent(engine: Engine, ref: Ref, time: datetime, now: datetime) -> None:
+    """A seal by a fast clock would date all the branch's later commits in the future."""
+    if time - (by_disk := now + await engine.commits.disk_lead()) > POLLS_AGREE:
+        raise InvalidInput(
+            f"{time} has yet to come by the clock of the store's disk, which reads {by_disk}. "
+            f"Correct that clock or this host's, or name the commit {ref.head}, which is the branch's head"
+        )
 
 
 async def _is_behind_head(engine: Engine, ref: Ref, time: datetime, is_poll: bool) -> bool:
