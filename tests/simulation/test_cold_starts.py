@@ -135,15 +135,19 @@ def test_an_unpublished_object_that_cannot_be_read_is_spared_and_stops_no_round(
     simulate(0, story)
 
 
-def test_a_part_that_is_spared_does_not_pass_for_unpublished(monkeypatch):
+def test_a_part_that_is_spared_does_not_pass_for_unpublished():
     async def story(world):
         process, _, lost = await lose_the_last_write(world)
         before = set(world.objects.stored)
         rows = pa.table({"id": ["clip"], "payload": [bytes(range(256)) * 100]})
+
+        async def look_first(method, *args):
+            if method == "commit" and records.OP + "import" in args[1]:
+                process.before_call = None
+                await routine.Collector(process.engine).round()
+
+        process.before_call = look_first
         await process.request(messages.ImportRows("main", op_id="import"), rows)
-        # The look comes while the import has yet to land.
-        unlanded = [lost, *(set(world.objects.stored) - before)]
-        monkeypatch.setattr("hedgerow.collect.sweep._unpublished", lambda *_: asyncio.sleep(0, unlanded))
         await collect(process)
         record, _ = await keys.load(process.engine.refs, sparing.SPARED, sparing.Spared())
         assert (set(world.objects.stored) - before) & record.until.keys()
