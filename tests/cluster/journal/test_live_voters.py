@@ -68,6 +68,42 @@ async def test_founders_that_all_have_old_disks_give_way_to_a_later_voter(rig):
     await rig.check("bcd")
 
 
+async def add_b_and_c(rig, peers):
+    new = [
+        Machine(f"{name}+0000000a", name, "127.0.0.1", port, "")
+        for name, port in zip("bc", ports.reserve(rig.folder, 2), strict=True)
+    ]
+    await answered(peers.live.change, lambda it: it if it.named("b") else changes.reshaped(it, new))
+    entries = {
+        it.id: {"name": it.name, "host": it.host, "port": it.port, "data": it.name, "serial": "0000000a"}
+        for it in new
+    }
+    seeds.rewrite(rig.file, {"a": {}, **entries})
+    rig.cluster, note = config.load(rig.file), rig.secrets.folder / "voters-term"
+    await rig.serve("abc")
+
+    async def has_grown():
+        return len((await answered(peers.live.fresh)).voters) == 3 and note.exists()
+
+    await eventually(has_grown)
+
+
+@with_rig("a")
+async def test_an_emptied_founder_comes_back_though_its_file_names_no_other_node(rig):
+    await rig.serve()
+    peers, rig.refs = connect(rig.cluster, rig.cluster.node("a"))
+    rig.push_async_callback(peers.close)
+    await answered(peers.live.source.establish, peers.live.map)
+    old_file = rig.file.read_text()
+    await add_b_and_c(rig, peers)
+    await rig.write(5)
+    rig.kill("a")
+    rig.wipe("a")
+    rig.file.write_text(old_file)
+    await rig.serve("a")
+    await rig.check("a")
+
+
 @pytest.mark.parametrize(
     "sign, words", [("the note", "the voters have changed"), ("the file", "from before b was added")]
 )
@@ -81,21 +117,8 @@ async def test_a_lone_founder_on_its_old_disk_waits_for_the_machines_that_were_a
     await eventually(lambda: asyncio.to_thread(saved_map, rig.cluster.node("a")))
     await rig.save_live_disk("a")
     old_file, note = rig.file.read_text(), rig.secrets.folder / "voters-term"
-    new = [
-        Machine(f"{name}+0000000a", name, "127.0.0.1", port, "")
-        for name, port in zip("bc", ports.reserve(rig.folder, 2), strict=True)
-    ]
-    await answered(peers.live.change, lambda it: it if it.named("b") else changes.reshaped(it, new))
-    entries = {
-        it.id: {"name": it.name, "host": it.host, "port": it.port, "data": it.name, "serial": "0000000a"}
-        for it in new
-    }
-    seeds.rewrite(rig.file, {"a": {}, **entries})
-    rig.cluster, new_file = config.load(rig.file), rig.file.read_text()
-    await rig.serve("abc")
-
-    async def has_grown():
-        return len((await answered(peers.live.fresh)).voters) == 3 and note.exists()
+    await add_b_and_c(rig, peers)
+    new_file = rig.file.read_text()
 
     async def start_alone():
         rig.kill("abc")
@@ -106,7 +129,6 @@ async def test_a_lone_founder_on_its_old_disk_waits_for_the_machines_that_were_a
         await rig.logs("a", words)  # After it has waited for two seconds.
         assert (await rig.member("a")).state == "waiting"
 
-    await eventually(has_grown)
     await rig.write(5)
     await start_alone()
     rig.file.write_text(new_file)
