@@ -22,12 +22,32 @@ The map had the same fault, since a stale store counts versions too. Maps are no
 Take two runs. In one, the founders lose power at some instant, and start later. In the other they are copied at that instant, the cluster grows, and the copies are started with no later machine in reach. Their disks, files, secrets and messages are the same in both, and so may their clocks be. They must serve in the first, so they serve in the second.
 Only something outside the machines could tell, and a cluster need have no such thing. What they take meanwhile is set aside.
 
+## Which of two histories is the stale one
+
+At first it was whichever lacked a change of voters. That [set an intact journal aside](bugs/an_old_majority_that_grew_displaced_the_intact_journal.md).
+
+Copy A and B while C is away. From those disks they go on twice: once with C, and once to seven voters without it. Whichever run comes second is the stale one, and every journal ends the same in either order. So no rule on two journals can tell.
+But A can. Its present disk is of the second run, and the first run's journal may show that A took part there too.
+
+| option | result |
+| --- | --- |
+| Never give way | A founder that was put back would wait for an operator, where an emptied one heals. |
+| Give way if the old quorum is a minority of the new voters | It would pass the test that we had, and fail once three grow to five. Not built. |
+| Date each term | A wrong clock would then decide. Not built. |
+| Go by the member's seat | A founder that was put back is away, just like one that is intact. |
+| **Each change records who followed the term before it** | A member that finds itself there, in a term that it lacks, knows. It passes on the first term of its history, so that those who only joined it know too. |
+
+A follower of a term that both histories have proves nothing: the copies may hold a change that was not yet committed.
+The cost is a wait. If all who could know are emptied first, or every member restarts before C is back, C waits for an operator. That is the case which cannot be told apart.
+
 ## Limits
 
-- If most of the *current* voters run on old disks, and then change their voters, the intact minority looks stale. It sets its files aside, and `status` says so. If both sides have changed theirs, neither gives way.
+- If both sides have changed their voters, neither gives way.
+- A member that is given its old disk, and later its newer one again, really has gone from the second history to the first. It then calls the first stale, which is set aside. So is a journal that is 4,096 terms behind.
 - A batch is protected once its member knows it to be committed.
 
 ## Why the storms missed it
 
 They kept the bad disks a minority of every past set of voters, and had no map. `parting_world.py` has the real `Membership` and `Hindsight`, and puts founders back whole. Every storm now checks each snapshot, also with any number of disks harmed.
 At first only 12 of 30 such storms had a stale start, since late messages warned the founders. A cut now loses those too.
+`OldMajority` changes the voters in the second history. `test_storms_on_files.py` runs four kinds of storm on the real files, and ends two of them with a minority dead. Its first run found [an empty leader](bugs/outdated_founders_elected_an_empty_one.md).

@@ -1,7 +1,6 @@
 # Marks for pins, branches and deletes
 
 **Problem.** These leave no object, and a folder was stamped only once a second. So [refs that lacked only one of them](bugs/older_metadata_frees_the_tables_and_blocks_of_the_newer.md) looked right, and their collector could free what the newer refs needed.
-A cluster knows when it has started cold, and is not changed.
 
 Each option was timed with `hedgerow bench --saturate 64 --processes 16 --rows 1000000 --seconds 8` on a folder, on an idle machine of 32 cores. A cycle there has a branch and a delete.
 The first two rows alternated on one such machine, and the last two on another. The pins were timed on three cores of a busy one.
@@ -21,3 +20,10 @@ The mark of a revision needs no transaction, and we expected it to be as good. I
 A folder refuses such refs as it opens, so that takes a program that has them open as they go back. But a stamp's nonce never comes back, and needs no new kind of mark.
 
 Both losers are in `experiments/`. To make it cheaper, the stamp would have to ride in the operation's own transaction, with no guard that all processes race for.
+
+## In a cluster
+
+A stamp lists, writes and deletes a mark on every node, or in the bucket. A pin can afford that. A cycle would pay it twice, so we did not build it for branches and deletes.
+
+Instead each member notes how far it has synced, outside `journal/`, after it has acknowledged. An election in which most have been further than the winner reports a loss. One member's word would not do, since its last batch may never have been committed.
+That covers every kind of change, for one unsynced write after each sync. It misses a copy of the last second that is put back after a power cut, or together with that file. Syncing the note would double the journal's syncs.

@@ -15,7 +15,7 @@ import msgspec
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, NO_ANCESTRY, Batch, Chain, Position
 from hedgerow.cluster.journal.consensus.member import FAILED, Member, Saved
-from hedgerow.cluster.journal.consensus.messages import Ack, Snapshot, Standing, Vote
+from hedgerow.cluster.journal.consensus.messages import AWAY, Ack, Snapshot, Standing, Vote
 from hedgerow.cluster.journal.consensus.witness import Witness
 
 TICK = 100
@@ -92,6 +92,7 @@ class Node:
     paused_until: int = 0
     slow_disk_until: int = 0
     checked: Position = BLANK
+    high_water: Position = BLANK
     acked: list = field(default_factory=list)
     promised: list = field(default_factory=list)
     """With `acked`, what it has said in all its lives."""
@@ -102,6 +103,8 @@ class Node:
 
 
 class World:
+    may_go_back = False
+
     def __init__(self, seed, size, is_calm=False):
         self.random = random.Random(seed)
         self.now = 0
@@ -144,6 +147,7 @@ class World:
         self.is_calm = True
         self._cut.clear()
         assert self._settle(), "the members did not recover by themselves"
+        assert self.may_go_back or not self.seen["losses"], "a loss was reported that never happened"
 
     def _settle(self):
         before = self._acknowledged
@@ -167,9 +171,13 @@ class World:
 
     def start(self, node):
         if not node.member:
-            node.member = Member(node.zone, self.zones, next(self._numbers), node.disk.load(), node.witness)
+            node.member = Member(node.zone, self.zones, next(self._numbers), self._load(node), node.witness)
             node.checked = node.member.applied
+            node.member.replica.high_water = node.high_water
             self.at(self.random.randrange(TICK), self._step, node, node.member, self._tick, node)
+
+    def _load(self, node):
+        return node.disk.load()
 
     def crash(self, node):
         if node.writes and self.random.random() < 0.5:
@@ -180,6 +188,23 @@ class World:
                 node.disk = node.disk.with_snapshot(write)
         node.member, node.writes = None, []
         node.witness = node.witness if self._supervisor_lives() else None
+
+    def bury(self, nodes):
+        """They end, and the leader hears so. Returns once it has committed that they are away."""
+
+        def knows(replica):
+            is_settled = replica.chain.committed.term == replica.standing.promise
+            return is_settled and all(replica.known_seat(it.zone).life == AWAY for it in nodes)
+
+        for node in nodes:
+            self.crash(node)
+        end = self.now + 10_000
+        while not any(knows(it.member.replica) for it in self.leaders()):
+            for sitting in filter(None, (it.member.replica.leadership for it in self.leaders())):
+                for zone in sitting.silences().keys() & {it.zone for it in nodes}:
+                    sitting.give_up(zone)
+            self.run(10)
+            assert self.now < end, "the dead kept their seats"
 
     def _supervisor_lives(self):
         return False
@@ -192,9 +217,13 @@ class World:
             wait = node.paused_until - self.now + self.random.randrange(3)
             return self.at(wait, self._step, node, member, action, *args)
         chain, store = member.replica.chain, member.replica.standing.store
+        committed = chain.committed
         action(*args)
-        if member.replica.chain is not chain and member.replica.standing.store == store:
+        if member.replica.chain is chain:
+            assert committed in chain or committed < chain.base, "a member dropped a committed batch"
+        elif member.replica.standing.store == store:
             self._check_snapshot(chain.committed, member.replica)
+        self.seen["losses"] |= member.replica.has_found_a_loss
         if self.random.random() < 0.2:  # Several inputs may share a turn.
             return self.at(1, self._step, node, member, lambda: None)
         self._note_commits(node)
@@ -256,7 +285,9 @@ class World:
         if node.writes:
             self._begin_sync(node)
         for write in done:
-            node.disk = node.disk.after(write)
+            node.disk = disk = node.disk.after(write)
+            if write.batches or write.snapshot:
+                node.high_water = disk.batches[-1].end if disk.batches else disk.position
             self.seen["snapshots"] += bool(write.snapshot)
         if self.random.random() < 0.1:
             node.backups.append(node.disk)

@@ -20,6 +20,8 @@ FILE = SimpleNamespace(secrets="/nonexistent", nodes=[])
 
 
 class Parting(World):
+    may_go_back = True
+
     def __init__(self, seed, size, is_calm=False):
         founders = tuple(ascii_uppercase[:size])
         self._first_map = Map(1, tuple(map(machine, founders)), False, founders, (), (), origin="ours")
@@ -165,6 +167,10 @@ class PastVoters(Parting):
     def _may_harm(self, node):
         return node.name in self.zones
 
+    def _check_snapshot(self, committed, replica):
+        super()._check_snapshot(committed, replica)
+        assert replica._fate == "replaced" or committed not in self._history, "a true journal was set aside"
+
 
 class AnyDisks(PastVoters):
     """Any number of disks are harmed. All that must then hold is that no member drops what it has committed."""
@@ -185,9 +191,57 @@ class AnyDisks(PastVoters):
     def _is_true(self, node):
         return False
 
+    _check_snapshot = World._check_snapshot
+
     def _settle(self):
         self.run(5000)
         return True
+
+
+class OldMajority(AnyDisks):
+    """Most voters go back to when the rest were away, and then change the voters. The rest are never harmed."""
+
+    intact = ()
+
+    def storm(self, duration):
+        self.is_calm = True
+        self._call()
+        self.run(1500)
+        self.reach("".join(self.zones))
+        self.intact = self.random.sample(list(self.nodes.values()), len(self.zones) // 2)
+        self.bury(self.intact)
+        old = {node: node.disk for node in self.nodes.values() if node not in self.intact}
+        for node in self.intact:
+            self.start(node)
+        self.run(3000)
+        for node in self.intact:
+            self.crash(node)
+        for node, disk in old.items():
+            self.put_back(node, disk)
+            node.backups = [disk]
+            self.at(TICK, self.start, node)
+        self.run(3000)
+        self._change()
+        self.run(self.random.choice([0, 100, 3000]))
+        for node in self.intact:
+            self.start(node)
+        self._gap, self._late, self.is_calm = max(self._gap, 150), min(self._late, 0.02), False
+        World.storm(self, duration)
+
+    def _change(self):
+        self.at(self.random.randint(1000, 5000), self._change)
+        self.want(self.random.sample("ABCDEFG", self.random.choice([3, 5, 7])))
+
+    def true_leaders(self):
+        return self.leaders()
+
+    def _may_harm(self, node):
+        return node not in self.intact
+
+    def _check_snapshot(self, committed, replica):
+        super()._check_snapshot(committed, replica)
+        is_intact = self.nodes[replica.me] in self.intact
+        assert replica._fate == "replaced" or not is_intact, "an intact journal was set aside"
 
 
 def machine(name, state="active"):

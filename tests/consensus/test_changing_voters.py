@@ -1,6 +1,6 @@
 """The voters follow a goal, one at a time, through crashes, partitions and old disks."""
 
-import re
+from contextlib import nullcontext
 
 import pytest
 from changing_world import Changing, Following
@@ -38,7 +38,7 @@ MUTATIONS = {
     "several voters change at once": (
         steps,
         "choices = [\n",
-        "choices = [*[set(self.wanted)] * (self.wanted != now),\n",
+        "choices = [*[set(self.wanted)] * (self.wanted != now and leader in self.wanted),\n",
     ),
     "a snapshot lacks the voters": (messages, "self.position, self.voters,", "self.position, (),"),
 }
@@ -49,11 +49,7 @@ def test_the_storms_notice_when(mutation, monkeypatch):
     plant(monkeypatch, *MUTATIONS[mutation])
     with pytest.raises((AssertionError, ValueError), match=r"two histories|forgot|would undo"):
         for seed in range(200):
-            try:
-                storm(seed)
-            except AssertionError as error:
-                if not re.search("did not recover|was stale", str(error)):  # Only a loss counts here.
-                    raise
+            storm(seed)
 
 
 @pytest.mark.parametrize("is_planted", [False, True])
@@ -116,6 +112,22 @@ def test_a_largest_minority_that_has_lost_its_disks_is_replaced(lost, wanted, do
     world.serve(1000)
     world.reach(wanted)
     assert min(map(len, world.in_force())) >= len(wanted) - 1
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_a_write_is_lost_if_a_snapshot_lacks_the_voters(is_planted, monkeypatch):
+    """The storms stop at the snapshot itself."""
+    world = Growing(0, 3)
+    world.reach("ABCDEFG")
+    if is_planted:
+        plant(monkeypatch, *MUTATIONS["a snapshot lacks the voters"])
+    world.put_back({"A": EMPTY})
+    with pytest.raises(AssertionError, match="two histories") if is_planted else nullcontext():
+        world.serve(2000)
+        founders, others = ([world.nodes[name] for name in names] for names in ("ABC", "DEFG"))
+        world.cut(founders, others)
+        world.cut(others, founders)
+        world.serve(5000)
 
 
 def test_a_removed_member_is_neither_waited_for_nor_counted():

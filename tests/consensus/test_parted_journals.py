@@ -1,11 +1,13 @@
 """Past voters on old disks may start a second history. It never replaces the first, and nothing is dropped."""
 
+from collections import Counter
+from contextlib import nullcontext
 from dataclasses import replace
 
 import msgspec
 import pytest
 from journal_world import EMPTY, FOREIGN, FOUNDED, SEED, Disk, seed_rows
-from parting_world import AnyDisks, Parting, PastVoters, machine
+from parting_world import AnyDisks, OldMajority, Parting, PastVoters, machine
 from test_away_seats import bury
 from test_journal_scenarios import Story
 from test_journal_simulation import STORM_MILLISECONDS, plant
@@ -13,7 +15,7 @@ from test_journal_simulation import STORM_MILLISECONDS, plant
 from hedgerow.cluster.journal.consensus import chain, kinship
 from hedgerow.cluster.journal.consensus.chain import Batch, Chain, Position
 from hedgerow.cluster.journal.consensus.election import Order
-from hedgerow.cluster.journal.consensus.messages import Standing
+from hedgerow.cluster.journal.consensus.messages import Poll, Standing
 from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.map.record import Map
 from hedgerow.storage.refs import MAP
@@ -34,6 +36,20 @@ def test_the_true_history_outlasts_founders_that_are_put_back_whole():
 def test_no_member_drops_what_it_has_committed_however_many_disks_are_harmed():
     seen = [storm(AnyDisks, seed) for seed in range(30)]
     assert sum(each["stale"] for each in seen) >= 5
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_an_intact_minority_keeps_its_journal_while_an_old_majority_changes_the_voters(
+    is_planted, monkeypatch
+):
+    if is_planted:
+        plant(monkeypatch, kinship, "(self._find_out_if_stale(snapshot) or", "(True or")
+    seen = Counter()
+    with pytest.raises(AssertionError, match="an intact journal") if is_planted else nullcontext():
+        for seed in range(12):
+            (world := OldMajority(seed, (3, 3, 5)[seed % 3])).storm(STORM_MILLISECONDS)
+            seen += world.seen
+        assert seen["rivals"] >= 10
 
 
 @pytest.mark.parametrize(
@@ -136,6 +152,23 @@ def test_founders_that_know_of_later_voters_elect_none_that_does_not(knowing):
     assert "the voters have changed" in world.nodes["C"].member.replica.election.waiting_for()
 
 
+def test_outdated_founders_elect_no_empty_one():
+    world = Parting(0, 3, is_calm=True)
+    world.run(1000)
+    old = {node: node.disk for node in world.nodes.values()} | {world.nodes["A"]: EMPTY}
+    world.reach("ABCDEFG")
+    world.part("ABC", 10**6)
+    world.run(10)
+    world._offer = lambda *_, **__: None
+    for node, disk in old.items():
+        world.put_back(node, disk)
+        world.start(node)
+        node.member.receive("D", Poll(world.nodes["D"].member.replica.kinship.line()))
+        node.member.replica.kinship.rumoured_term = 0  # D's node had yet to read the map.
+    world.run(5000)
+    assert world.nodes["A"].member.replica.standing.promise == 0
+
+
 def test_if_both_sides_have_changed_their_voters_neither_gives_way():
     world = stale_store(0, 1, "ABC")
     world.true_leaders = lambda: [world.nodes["A"]]
@@ -181,9 +214,6 @@ def test_a_majority_on_old_disks_does_not_overwrite_the_one_intact_journal(true_
     assert story.values() == {b"stale"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the intact journal then looks like the stale one"
-)
 def test_nor_does_one_that_then_changes_its_voters():
     story = Story()
     bury(story, c := story.nodes["C"])
@@ -201,6 +231,81 @@ def test_nor_does_one_that_then_changes_its_voters():
     story.start(c)
     story.run(5000)
     assert c.member.table.get("k")[0] == b"true"
+
+
+def two_histories(seed, is_growth_first):
+    """From disks on which C is away, A and B go on twice: once with C, and once to seven voters without it.
+
+    Returns in the second. Only their order differs.
+    """
+    world = Parting(seed, 3, is_calm=True)
+    world._note_commits = world._check_voter = lambda _: None
+    world.true_leaders = world.leaders
+    world.run(2000)
+    world.want("ABC")
+    write(world, *world.leaders(), "first")
+    bury(world, c := world.nodes["C"])
+    old = {node: node.disk for node in world.nodes.values() if node is not c}
+
+    def grow():
+        world.want("ABCDEFG")
+        world.run(5000)
+        write(world, *world.leaders(), "grown")
+
+    def go_on_with_c():
+        restart(world, "C")
+        for _ in range(2):
+            write(world, *world.leaders(), "with C")
+
+    first, second = (grow, go_on_with_c) if is_growth_first else (go_on_with_c, grow)
+    first()
+    for node in world.nodes.values():
+        world.crash(node)
+    world.run(100)
+    for node, disk in old.items():
+        world.put_back(node, disk)
+    restart(world, "AB")
+    second()
+    return world
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_nor_one_that_grows_until_its_old_disks_look_like_a_minority(seed):
+    world = two_histories(seed, is_growth_first=False)
+    for names in "C", "ABCDEFG", "C":
+        restart(world, names)
+        world.run(3000)
+        assert (holders(world, "with C"), holders(world, "grown")) == ("C", "ABDEFG")
+        assert world.leaders() and world.nodes["C"].member.replica.kinship.rivals
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_founder_that_missed_the_growth_hears_from_the_others_that_their_store_was_stale(seed, is_late):
+    world = two_histories(seed, is_growth_first=True)
+    if is_late:
+        world.crash(world.nodes["C"])
+    for names in "DEFG", *"ABC" * is_late:
+        restart(world, names)
+        world.run(3000)
+    assert (holders(world, "with C"), holders(world, "grown")) == ("", "ABCDEFG")
+    assert world.seen["stale"] == 3
+
+
+def test_a_founder_is_stale_after_one_step_that_needed_its_vote():
+    world = stale_store(0, 1, "AB")
+    world._cut.clear()
+    world.run(5000)
+    assert (holders(world, "true"), holders(world, "stale")) == ("AB", "")
+
+
+@pytest.mark.parametrize("put_back, is_lost", [("", False), ("A", False), ("AB", False), ("ABC", True)])
+def test_a_cold_start_tells_if_most_journals_have_lost_a_single_batch(put_back, is_lost):
+    story = Story()
+    old = {name: story.nodes[name].disk for name in put_back}
+    story.put(b"last")
+    story.restart(**old)
+    assert (story.values() == {b"kept"}, story.seen["losses"]) == (is_lost, is_lost)
 
 
 def test_a_member_that_leads_another_store_holds_up_no_cold_start():

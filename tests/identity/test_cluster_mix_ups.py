@@ -267,6 +267,7 @@ def test_a_write_that_no_mark_shows_comes_back_with_the_newer_journal(lab, tmp_p
     one.down()
     journal.rename(tmp_path / "newer")
     shutil.rmtree(marks)  # As if there had been no time for a stamp.
+    (one.folder / "node1/high-water").unlink()  # Nor for this, before the power went.
     for part in journal, marks:
         (tmp_path / part.name).rename(part)
     store = one.up()
@@ -331,6 +332,23 @@ def test_a_salvage_needs_no_other_step(lab, tmp_path):
     subprocess.run([sys.executable, "-m", "hedgerow", *recover], check=True)
     three.up()
     assert_goes_on_and_keeps(three, newer)
+
+
+def test_journals_that_lack_only_a_branch_are_noticed(lab, tmp_path):
+    (one := lab()).write("a")
+    one.down()
+    parts = one.folder / "node1/journal", one.folder / "node1/objects/marks"
+    for part in parts:
+        shutil.copytree(part, tmp_path / part.name)
+    one.up().create_branch("lost", "main")
+    one.down()
+    for part in parts:  # As if there had been no time for a stamp.
+        shutil.rmtree(part)
+        (tmp_path / part.name).rename(part)
+    store = one.up()
+    eventually(lambda: "most members had saved" in store.status()["kept"])
+    with pytest.raises(hedgerow.WrongStore, match="accept-refs"):
+        store.gc()
 
 
 def test_a_pin_leaves_a_mark_before_it_is_confirmed(lab):

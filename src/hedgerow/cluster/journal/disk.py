@@ -39,12 +39,17 @@ class Disk:
         member: Member,
         synced: Callable[[list[Letter]], None],
         joining: Callable[[], None],
+        reached: Callable[[str, Position], None] = lambda *_: None,
     ) -> None:
-        """`synced` gets the letters of finished writes. `joining` runs before the member first becomes a voter."""
+        """`synced` gets the letters of finished writes, and `reached` their store and their end.
+
+        `joining` runs before the member first becomes a voter.
+        """
         self._loop = asyncio.get_running_loop()
         self.failure: asyncio.Future[None] = self._loop.create_future()
         """After a failed write nothing is known of the files, so the process must end, and load them again."""
         self._files = files
+        self._reached = reached
         self._member = member
         self._synced = synced
         self._joining: Callable[[], None] | None = joining
@@ -66,6 +71,9 @@ class Disk:
                 partial(self._files.replace_all, standing, position, rows, batches, *self._descent())
             )
             write = Write(None, write.standing, [], write.committed, write.letters)
+        if (replica := self._member.replica).has_found_a_loss:
+            replica.has_found_a_loss = False
+            self._jobs.put(self._files.note_loss)
         self._jobs.put(write)
         self._written_at = self._ticks
 
@@ -153,6 +161,10 @@ class Disk:
                 self._joining()
                 self._joining = None
             self._loop.call_soon_threadsafe(self._synced, letters)
+        for write in reversed(writes):
+            if end := write.batches[-1].end if write.batches else write.snapshot and write.snapshot.position:
+                self._reached(write.standing.store, end)
+                break
 
     def _checkpoint(self, standing: Standing, position: Position, batches: list[Batch], image: Image) -> None:
         """It is given up if its files are deleted under it. Ending the process could cost the quorum."""

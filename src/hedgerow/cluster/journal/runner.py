@@ -21,6 +21,7 @@ from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Letter, Me
 from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.cluster.journal.departures import has_ended
 from hedgerow.cluster.journal.disk import Disk
+from hedgerow.cluster.journal.high_water import HighWater
 from hedgerow.cluster.journal.hindsight import Hindsight
 from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.membership import Membership
@@ -72,6 +73,7 @@ class Runner:
             secrets.randbits(62) + 1, saved.standing.is_sound and saved.chain.tail[:2] == (0, 0)
         )
         self.member = Member(me.id, peers.live.map.voters, self._life.id, saved, self._witness.read())
+        self.member.replica.high_water = (high_water := HighWater(me.data)).read(saved.standing.store)
         self._hindsight = Hindsight(cluster, self.member, peers.live)
         self.membership = Membership(self.member, peers.live)
         if self._files.damage:
@@ -81,7 +83,7 @@ class Runner:
         """Set while the member leads and takes calls."""
         self.is_fit: Callable[[], bool] = lambda: True
         """Whether the node can run the queues that go with a leader. If not, it leads only to end a cold start."""
-        self._disk = Disk(self._files, self.member, self._on_synced, joining)
+        self._disk = Disk(self._files, self.member, self._on_synced, joining, high_water.keep)
         self._loop = asyncio.get_running_loop()
         self._is_awake = False
         self._said: tuple[object, ...] = ()

@@ -176,12 +176,15 @@ async def stamp_forever(nodes: int, engine: Engine, rank: int) -> NoReturn:
 
 
 async def note_stale_journals(me: Node, refs: Refs, objects: Callable[[], Objects]) -> NoReturn:
-    """Start a new history once this node's member has set a stale journal aside, and keep the objects of its writes."""
+    """Start a new history once this node's member has set a stale journal aside, or found that most went back."""
 
     async def stamp(note: Path) -> None:
         if found := await identity.read(refs):
             why = f"{me.name} ran a stale store from an old disk, whose refs are set aside in {note.parent}"
-            await identity.stamp(refs, objects(), found.store, salvaged=True, why=why)
+            if is_a_loss := note.parent == folder_of(me):
+                why = "the refs are older than what most members had saved"
+            if not (is_a_loss and (await identity.survey(refs, objects(), found.store)).kept):
+                await identity.stamp(refs, objects(), found.store, salvaged=True, why=why)
             note.unlink(missing_ok=True)
 
     while True:

@@ -46,6 +46,8 @@ class Term(NamedTuple):
     """That of its leader. Another history may have a term of the same number."""
     after: Position
     """Where the term before it ended."""
+    followers: Voters = ()
+    """If it changed the voters, the members that had synced the term before it."""
 
 
 class Ancestry(NamedTuple):
@@ -69,6 +71,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """In an opening batch, that of the leader."""
     lineage: Lineage = ()
     """With `voters`, the steps that have led to them."""
+    followers: Voters = ()
+    """See `Term`."""
 
     @classmethod
     def make(
@@ -80,16 +84,17 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
         voters: Voters = (),
         life: int = 0,
         lineage: Lineage = (),
+        followers: Voters = (),
     ) -> "Batch":
         content = body + "\0".join(voters).encode() if voters else body
         if life:
-            content += msgspec.msgpack.encode((life, lineage))
+            content += msgspec.msgpack.encode((life, lineage, *followers))
         digest = blake3(after.digest + _NUMBERS.pack(term, revision) + content).digest(16)
-        return cls(after, Position(term, revision, digest), body, voters, life, lineage)
+        return cls(after, Position(term, revision, digest), body, voters, life, lineage, followers)
 
     def is_intact(self) -> bool:
         term, revision, _ = self.end
-        return self == Batch.make(self.after, term, revision, self.body, self.voters, self.life, self.lineage)
+        return self == Batch.make(self.after, term, revision, *msgspec.structs.astuple(self)[2:])
 
 
 class Chain:
@@ -156,7 +161,7 @@ class Chain:
         if batch.voters:
             self._changes.append(Change(batch.end, batch.voters, batch.lineage))
         if batch.life:
-            self._terms.append(Term(batch.end.term, batch.life, batch.after))
+            self._terms.append(Term(batch.end.term, batch.life, batch.after, batch.followers))
         self._offsets[batch.end] = self._offsets[batch.after] + len(batch.body) + _OVERHEAD_BYTES
         self._next[batch.after], self.tail = batch, batch.end
         return True

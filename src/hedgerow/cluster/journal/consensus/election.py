@@ -50,6 +50,8 @@ class Election:
         """Or the seats that it wants to vacate, or to mark as away."""
         self.step: Voters | None = None
         """Or the voters that it wants next."""
+        self.followers: Voters = ()
+        """With `step`. See `Term`."""
         self.asked = [name for name in dict.fromkeys([*voters, newcomer or me]) if name != me]
         self.reports: dict[str, Report] = {}
         """Once the votes are asked, they no longer change."""
@@ -135,6 +137,10 @@ class Election:
         return any(
             r.worth > mine.worth and not are_foreign(r.store, mine.store) for r in self.reports.values()
         )
+
+    def have_most_been_beyond(self, tail: Position) -> bool:
+        ours = (it for it in self.reports.items() if it[1].store == self.reports[self._me].store)
+        return self._is_enough({name for name, report in ours if report.high_water > max(tail, report.tail)})
 
     def has_won(self) -> bool:
         return self._quorum()(self._me, self.voted)

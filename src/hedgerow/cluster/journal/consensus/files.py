@@ -98,8 +98,8 @@ def exists(folder: Path) -> bool:
 
 
 def untold(folder: Path) -> list[Path]:
-    """A file beside each stale journal that was set aside. Delete it once the cluster knows."""
-    return sorted(folder.glob(f"{_ASIDE}/*/{_UNTOLD}"))
+    """A file for each stale journal that was set aside, and for a loss. Delete it once the cluster knows."""
+    return sorted([*folder.glob(f"{_ASIDE}/*/{_UNTOLD}"), *folder.glob(_UNTOLD)])
 
 
 def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int = 0) -> None:
@@ -199,6 +199,10 @@ class Files:
             with suppress(FileNotFoundError):
                 return self._replace_all(standing, position, Image.of(rows, voters, ancestry), batches)
         return self._replace_all(standing, position, Image.of(rows, voters, ancestry), batches)
+
+    def note_loss(self) -> None:
+        """For `untold`."""
+        _publish(self._folder / _UNTOLD, [])
 
     def _set_aside(self, fate: Fate) -> None:
         """A copy is on disk before the journal is replaced, so that no crash can lose both."""

@@ -1,6 +1,7 @@
 """How a member judges other journals, and its own, by their ancestry. These are rules 10 and 11 of `replica`."""
 
 from collections.abc import Callable
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -16,12 +17,13 @@ from hedgerow.cluster.journal.consensus.lineage import (
     is_salvaged_since,
 )
 from hedgerow.cluster.journal.consensus.messages import Fate, Report, Snapshot
+from hedgerow.cluster.journal.consensus.quorum import Quorum
 
 _RIVAL_TICKS = 30
 
 
 class Kinship:
-    def __init__(self, chain: Callable[[], Chain], store: Callable[[], str]) -> None:
+    def __init__(self, me: str, chain: Callable[[], Chain], store: Callable[[], str]) -> None:
         self.voters_term = 0
         """The voters changed in this term, as the member's node knows from outside the journal."""
         self.rumoured_term = 0
@@ -30,7 +32,8 @@ class Kinship:
         """The term of the last change of voters up to a position that 0.7.0 wrote."""
         self.rivals: dict[str, int] = {}
         """Members whose journals have parted from this one, where neither may give way. Each is kept for some ticks."""
-        self._chain, self._store = chain, store
+        self.stale = Line().stale
+        self._me, self._chain, self._store = me, chain, store
         self._heard: dict[str, Lineage] = {}
         """By store, the latest steps that are committed."""
 
@@ -47,7 +50,7 @@ class Kinship:
 
     def line(self) -> Line:
         steps, known = self.lineage(self._chain().tail), self._known(self._store())
-        return Line(self._store(), steps, () if known == steps else known, self.voters_term)
+        return Line(self._store(), steps, () if known == steps else known, self.voters_term, self.stale)
 
     def last_term(self) -> int:
         """That of the last step of which it has heard in any way."""
@@ -55,6 +58,7 @@ class Kinship:
 
     def hear(self, sender: str, line: Line) -> bool:
         """Returns False if each side has committed a step that the other lacks."""
+        self.stale |= line.stale
         theirs, ours = line.known or line.steps, self._known(line.store)
         if covers(theirs, ours):
             self._heard[line.store] = theirs
@@ -101,12 +105,32 @@ class Kinship:
             return "replaced"
         if descends is None or is_salvaged_since(theirs, ours):
             return "set aside"
-        if theirs != ours:
+        # 0.7.0 did not record who followed its changes.
+        if theirs != ours and (self._find_out_if_stale(snapshot) or theirs[0] > ours[0] or not is_sound):
             return "stale"
         return None if is_sound else "set aside"
 
+    def _find_out_if_stale(self, snapshot: Snapshot) -> bool:
+        """Lacking a change of voters does not show it: most of them may have gone back, and then made that change."""
+        chain = self._chain()
+        terms = {it[:2] for it in chain.ancestry_at(chain.committed).terms}
+        own_terms = terms.difference(it[:2] for it in snapshot.ancestry.terms)
+        if own_terms and self._has_followed(snapshot):
+            self.stale |= {min(own_terms)}
+        return not self.stale.isdisjoint(own_terms)
+
+    def _has_followed(self, snapshot: Snapshot) -> bool:
+        """Whether this member once synced a term of that history which its journal now lacks."""
+        chain, voters = self._chain(), snapshot.voters
+        twins = snapshot.line.steps[-1].twins
+        return not Quorum(voters, twins).is_met(set(voters) - {self._me}) or any(
+            chain.life_at(term.after) != before.life and chain.descends_from(term.after, before.life) is False
+            for before, term in pairwise(snapshot.ancestry.terms)
+            if self._me in term.followers
+        )
+
     def _known(self, store: str) -> Lineage:
-        heard = self._heard.get(store, UNCHANGED)
+        heard = self._heard.get(store or self._store(), UNCHANGED)
         if are_foreign(store, self._store()):
             return heard
         own = self.lineage(self._chain().committed)

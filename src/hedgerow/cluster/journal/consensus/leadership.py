@@ -86,6 +86,11 @@ class Leadership:
             if it.stored in chain and chain.bytes_between(it.stored, chain.committed) < _WINDOW_BYTES
         }
 
+    def followers(self) -> tuple[str, ...]:
+        """The members that have synced this term's opening batch."""
+        members = self._voters | self._learners
+        return tuple(sorted(name for name, it in members.items() if it.stored.term == self.term))
+
     @property
     def is_established(self) -> bool:
         return self._chain.committed.term == self.term

@@ -36,6 +36,8 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The latest that it knows to be committed anywhere, if they are others."""
     voters_term: int = 0
     """That of the last change of which its node knows."""
+    stale: frozenset[tuple[int, int]] = frozenset()
+    """The first term, and its leader's life, of each history that some member has found to be stale."""
 
 
 def covers(lineage: Lineage, other: Lineage) -> bool:

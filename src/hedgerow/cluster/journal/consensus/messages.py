@@ -75,13 +75,14 @@ class Report(_Message, frozen=True):
     committed_life: int = 0
     tail_life: int = 0
     """Those of the leaders that wrote these positions."""
+    high_water: Position = BLANK
     is_outdated: bool = False
     """Set by whoever hears it, if the journal lacks a change of voters."""
 
     @property
     def worth(self) -> tuple[bool, Position]:
         """The better of two journals has more."""
-        return not self.is_outdated, self.tail
+        return not self.is_outdated and self.tail != BLANK, self.tail
 
     @property
     def standing(self) -> Standing:

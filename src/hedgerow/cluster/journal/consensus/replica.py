@@ -32,8 +32,9 @@ emptied, damaged, or put back to last week while its process was not running.
 10. A journal that lacks a committed change of voters is *outdated*, whatever its term. A member that knows so of a
    journal, be it its own, does not let it lead, and votes for any that has the change. Every message passes that on.
 11. A snapshot takes the place of a journal only if it descends from all that this has committed. If not, the two have
-   *parted*. One that is outdated or not sound then sets its files aside. Any other keeps them, and waits for an
-   operator. A salvage outdates every journal that lacks it.
+   *parted*. One that is not sound then sets its files aside. So does one that is outdated, if it is *stale*: some
+   member came to its history after following the other. Any other keeps its files, and waits for an operator.
+   Every journal gives way to a salvage that it lacks.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
@@ -79,7 +80,7 @@ from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Positi
 from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
 from hedgerow.cluster.journal.consensus.kinship import Kinship
 from hedgerow.cluster.journal.consensus.leadership import Leadership
-from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP, Line, Lineage, Step
+from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP, Line, Step
 from hedgerow.cluster.journal.consensus.messages import (
     NO_SEAT,
     Ack,
@@ -149,7 +150,11 @@ class Replica:
         """It asks for no votes until so many have passed, in which later voters than it knows of can speak up."""
         self.floor = BLANK
         """What is known, from outside its disk, to be committed. With less, it asks for no votes."""
-        self.kinship = Kinship(lambda: self.chain, lambda: self.standing.store)
+        self.high_water = BLANK
+        """What its last life had synced, as known from outside its journal, until that changes."""
+        self.has_found_a_loss = False
+        """Set if it is elected without something that a majority had synced."""
+        self.kinship = Kinship(me, lambda: self.chain, lambda: self.standing.store)
         self._spurned: tuple[str, int] | None = None
         """The leader and the term whose snapshot it has refused."""
         self._founders = tuple(sorted(founders))
@@ -248,14 +253,14 @@ class Replica:
         self._order, self._order_ticks = order, _ORDER_TICKS
         self._stand_down()
 
-    def propose(
-        self, revision: int, body: bytes, voters: Voters = (), life: int = 0, lineage: Lineage = ()
-    ) -> Position:
+    def propose(self, revision: int, body: bytes) -> Position:
         assert self.leadership
-        term = self.leadership.term
-        self._add(Batch.make(self.chain.tail, term, revision, body, voters, life, lineage))
-        self._once_synced(self.me, Synced(term, self.chain.tail, True))
-        return self.chain.tail
+        return self._propose(Batch.make(self.chain.tail, self.leadership.term, revision, body))
+
+    def _propose(self, batch: Batch) -> Position:
+        self._add(batch)
+        self._once_synced(self.me, Synced(batch.end.term, batch.end, True))
+        return batch.end
 
     def begin_round(self) -> int:
         """Ask whether this member still leads. It does, as of now, once `confirmed` reaches the result."""
@@ -296,6 +301,8 @@ class Replica:
     # Ancestry
 
     def _hear(self, sender: str, line: Line) -> bool:
+        if not line.stale <= self.kinship.stale:
+            self._spurned = None
         is_kin = self.kinship.hear(sender, line)
         self._judge_itself()
         return is_kin
@@ -359,7 +366,7 @@ class Replica:
             self.standing = replace(self.standing, is_sound=False)
             self._seat, self._stored, self._witness, self.floor = None, None, Witness(), BLANK
         self.chain, self._fate = snapshot.chain(), self._fate if fate == "replaced" else fate
-        self._snapshot, self._batches, self._matched = snapshot, [], BLANK
+        self._snapshot, self._batches, self._matched, self.high_water = snapshot, [], BLANK, BLANK
 
     def _follow(self, sender: str, term: int, seats: Seats, is_deaf: bool = False) -> bool:
         if term < self.standing.promise:
@@ -454,9 +461,8 @@ class Replica:
         handicap = max(self.handicap, self._resigned_ticks, *[UNFIT_TICKS] * self.goal.spurns(self.me))
         tail, committed = self.chain.tail, self.chain.committed
         descent = committed, self.kinship.line(), self.chain.life_at(committed), self.chain.life_at(tail)
-        return Report(
-            self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap, *descent
-        )
+        state = self.is_voter, is_sound, is_free, seats, handicap
+        return Report(self._life, promise, tail, store, *state, *descent, self.high_water)
 
     def _on_poll(self, sender: str, poll: Poll) -> None:
         self._hear(sender, poll.line)
@@ -482,7 +488,8 @@ class Replica:
         self.election = Election(
             self.me, order.voters or self.voters, order, newcomer, () if order.voters else self.twins
         )
-        self.election.step = step
+        if step and self.leadership:
+            self.election.step, self.election.followers = step, self.leadership.followers()
         self.election.leaving = self.leadership.leaving() if self.leadership else {}
         # Those who stood a moment earlier were told that this member still heard its leader.
         self._letters += [(name, self._report(name)) for name in self.election.asked]
@@ -572,6 +579,7 @@ class Replica:
 
     def _lead(self, election: Election) -> None:
         term, tail, is_salvage = election.term, self.chain.tail, election.order.salvage
+        self.has_found_a_loss |= not is_salvage and election.have_most_been_beyond(tail)
         voters = election.step or election.order.voters or self.voters
         lineage = self.kinship.lineage(tail)
         if election.step or is_salvage or voters != self.voters:
@@ -585,7 +593,8 @@ class Replica:
         self._mark_sound()
         if lineage == self.chain.change_at(tail).lineage:
             voters, lineage = (), ()
-        self.propose(tail.revision + SALVAGE_LEAP * is_salvage, b"", voters, self._life, lineage)
+        revision = tail.revision + SALVAGE_LEAP * is_salvage
+        self._propose(Batch.make(tail, term, revision, b"", voters, self._life, lineage, election.followers))
         self.leadership.hurry()
 
     # Writing
@@ -601,6 +610,7 @@ class Replica:
     def _add(self, batch: Batch) -> None:
         if self.chain.add(batch):
             self._batches.append(batch)
+            self.high_water = BLANK
 
     def _once_synced(self, receiver: str, message: Message) -> None:
         self._held.append((receiver, message))
