@@ -1,0 +1,14 @@
+# A sample that spoils its process stops every run
+
+**Found by** a model that tested the clients and connectors.
+
+**The promise.** If `fn` raises, exits or kills its process, only the bad samples are given up. Reruns converge to what is missing.
+
+**How it shows.** One of 2,000 samples makes `fn` raise, and so does every later call in that process, as after a failed assertion on a GPU. `hedgerow enrich` stops with 96 samples done.
+Each rerun stops at the same place and adds none. The error blames 48 samples, of which 47 are sound. Had the sample killed its process, it would have been isolated.
+
+**The cause.** The worker fails on an earlier success too, and so takes `fn` for broken, as the guide says. But the command then ends, where it would replace a dead worker. Nothing marks the batch, so the next run begins with it.
+
+**Open.**
+
+**Script.** `scripts/sample_that_spoils_its_process_stops_every_run.py`.
