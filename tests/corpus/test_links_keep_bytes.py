@@ -79,11 +79,22 @@ def test_the_source_serves_too_if_a_commit_of_the_hidden_branch_is_lost(lab, tmp
         assert clips(lab.at().scan()) == CLIPS
 
 
-@pytest.mark.xfail(strict=True, reason="nothing can be absorbed once the hidden branch has lost its head")
 def test_and_is_absorbed_again(lab, tmp_path, n):
     lab.load()
-    for _ in losses(lab, tmp_path, of_commits=True):
-        lab.run("link", "absorb", n.main, "--timeout", 3)
+    set_aside = 0
+    for copy in losses(lab, tmp_path, of_commits=True):
+        audio = {it for it in objects(copy) if (copy / it).read_bytes().startswith(b"hedgerow segment")}
+        lab.run("link", "absorb", n.main, "--timeout", 20)
+        lab.store.gc()
+        without_source(lab, "main")
+        assert audio <= objects(copy)
+        for name in {ref.name for ref in lab.store.refs()} - {n.main}:
+            set_aside += 1
+            lab.store.delete_branch(name, force=True)
+            lab.store.gc()
+            assert not lab.store.check().missing and lab.store.backup(copy / "backup").linked == 0
+            without_source(lab, "main")
+    assert set_aside
 
 
 def test_a_merge_of_some_stored_clips_mends_their_lost_copy(lab, tmp_path, n):

@@ -128,8 +128,9 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
 
     async def describe(item: tuple[str, Ref]) -> RefInfo:
         name, ref = item
+        can_merge = ref.kind == "branch" and not ref.line.startswith(limits.ABSORBED)
         try:
-            is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
+            is_merged = with_state and can_merge and await merged.is_merged(engine, ref)
         except Lost as error:
             raise type(error)(f"cannot tell whether the branch {name!r} is merged: {error}") from None
         is_untouched = is_merged and merged.is_untouched(ref, await engine.commits.get(ref.head))

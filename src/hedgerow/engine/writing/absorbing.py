@@ -4,14 +4,15 @@ So they are collected, repaired, checked and backed up as any audio is, and no c
 """
 
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow.api.access import Permit
 from hedgerow.api.limits import ABSORBED
-from hedgerow.api.outcomes import Failure, Outcome
+from hedgerow.api.outcomes import Failure, Outcome, RefOutcome
 from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import Draft
@@ -22,13 +23,15 @@ from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perfor
 from hedgerow.engine.payloads import uploads
 from hedgerow.engine.writing import writes
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.format import keyed_rows, links, payloads, segment
+from hedgerow.format import keyed_rows, links, payloads, records, segment
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, grouped
 from hedgerow.format.payloads import APART
 from hedgerow.storage.copies import Copies
-from hedgerow.storage.objects import Objects
+from hedgerow.storage.objects import Lost, Objects
 from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
+
+_SET_ASIDE = "damaged-audio/"
 
 
 async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.Array) -> None:
@@ -57,10 +60,43 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
             draft.counts.added += len(given)
         return await draft.land("the storing of linked audio")
 
-    for work in [write] if await absorbed.head(engine) else [create, write]:
-        intent = Intent(Permit(token, ABSORBED, "allowed"), f"absorb-{os.urandom(16).hex()}", b"")
-        if isinstance(outcome := await perform(engine, intent, [ABSORBED], work), Failure):
-            raise outcome.exception()
+    async def run(*works: Callable[[Attempt], Awaitable[Outcome]], beside: Sequence[str] = ()) -> None:
+        for work in works:
+            intent = Intent(Permit(token, ABSORBED, "allowed"), f"absorb-{os.urandom(16).hex()}", b"")
+            if isinstance(outcome := await perform(engine, intent, [ABSORBED, *beside], work), Failure):
+                raise outcome.exception()
+
+    if not (head := await absorbed.head(engine)):
+        return await run(create, write)
+    try:
+        await run(write)
+    except Lost:
+        if await _can_be_read(engine, head):
+            raise
+        name = _SET_ASIDE + head[-16:]
+        await run(lambda attempt: _set_aside(attempt, head, name), create, write, beside=[name])
+
+
+async def _can_be_read(engine: Engine, commit: str) -> bool:
+    try:
+        async for _ in (await engine.commits.version(commit)).live():
+            pass
+    except Lost:
+        return False
+    return True
+
+
+async def _set_aside(attempt: Attempt, head: str, name: str) -> Outcome:
+    """The hidden branch becomes an ordinary one, which keeps its audio from the collector until it is deleted."""
+    (ref, revision), (_, free) = attempt.ref(ABSORBED), attempt.ref(name)
+    outcome, old, new = RefOutcome("branch", name, head), records.REF + ABSORBED, records.REF + name
+    if not ref or ref.head != head:  # Another has done it.
+        return await attempt.settle(outcome)
+    changes = {
+        old: records.TOMBSTONE if ref.tabled else None,
+        new: records.encode(replace(ref, tabled=free > 0, leaving=False)),
+    }
+    return await attempt.settle(outcome, {old: revision, new: free}, changes)
 
 
 async def _make_room(draft: Draft, claims: Claims) -> I64:
