@@ -23,6 +23,11 @@ def test_in_folders(tmp_path, seed):
     run(History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, types=seed % 2))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its row conflicts with that of an older copy")
+def test_a_sample_that_is_sent_anew_for_one_value_arrives_on_every_earlier_pin(tmp_path):
+    test_in_folders(tmp_path, 97)
+
+
 @pytest.mark.parametrize("place", [0, 1], ids=PLACES[:2])
 def test_with_a_cluster(shared_cluster, tmp_path, n, place):
     stores = [hedgerow.connect(tmp_path / at) for at in PLACES]

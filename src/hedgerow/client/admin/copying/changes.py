@@ -14,6 +14,7 @@ from hedgerow.client.admin.copying.ids import (
     Ids,
     compare,
     kept_out,
+    known,
     removed,
     revised,
     with_one_payload,
@@ -75,9 +76,10 @@ class Base(NamedTuple):
         returning = changes.added & there
         dropped = pasts.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
         # The pin may have such a sample's removal by another way, and then a merge of it does take the sample.
-        gone = dropped & changes.lost & removed(pin) if dropped else NONE
-        gone = withdrawn(pin, gone) | kept_out(pin, ours, gone)
-        dropped -= gone - pasts.restored(source, ours.id, pin.id, revised(ours, gone))
+        gone = withdrawn(pin, lost := dropped & changes.lost) | kept_out(pin, ours, lost)
+        dropped -= gone - pasts.restored(source, ours.id, pin.id, known(pin, revised(ours, gone)))
+        # A subset from before format 5 lacks its source's withdrawals, but a merge of it brings them.
+        dropped -= withdrawn(pin, (dropped & here) - known(pin, dropped & here))
 
         # To build on a removal that the sender has not seen would end it. Such a sample arrives as a new one.
         dropped |= (returning - here) | (withdrawn(theirs, returning) - withdrawn(ours, returning))
