@@ -341,6 +341,17 @@ def test_a_cluster_that_grew_before_journals_had_ancestry_outlasts_its_founder(h
     assert holders(story, "ABC") == "ABC" and story.seen["stale"] == 1
 
 
+def test_a_founder_of_that_time_that_has_not_run_alone_is_not_called_stale():
+    story = Story()
+    story.restart(**dict.fromkeys("ABC", disk_of_0_7_0("ABC", 4, 5)))
+    story.crash(a := story.nodes["A"])
+    a.disk = disk_of_0_7_0("A", 0, 1)
+    story.start(a)
+    a.member.replica.listening_ticks = 10
+    story.run(5000)
+    assert holders(story, "ABC") == "ABC" and not story.seen["stale"]
+
+
 def test_a_journal_knows_its_ancestors_after_it_has_dropped_their_batches(monkeypatch):
     def grown(*terms):
         made, ends = FOUNDED.load().chain, []

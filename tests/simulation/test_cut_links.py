@@ -17,6 +17,7 @@ from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.journal import JournalRefs, client, homes
 from hedgerow.cluster.journal.consensus.chain import BLANK
+from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP
 from hedgerow.cluster.journal.protocol import HOLD_SECONDS, LEADER, LEADS, NOT_LEADING, Lead
 from hedgerow.cluster.node.map_copies import MapCopies
 from hedgerow.cluster.replicas.store import ReplicatedObjects
@@ -280,6 +281,17 @@ def test_no_answer_is_taken_from_a_stale_store_or_another(run, lead):
         network.lead = Lead("ours", 4, BLANK, 0, has_parted=True)
         refs.on_parting = (parted := asyncio.Event()).set
         assert await refs.get("key") == [None] and parted.is_set()
+
+    run(story)
+
+
+def test_nor_from_a_stale_store_that_has_grown_by_itself_unless_it_was_salvaged(run):
+    async def story(network, refs):
+        network.lead = Lead("ours", 9, BLANK, 0, False, frozenset("cxy"))
+        network.live.offer(structs.replace(network.live.map, origin="ours", voters_term=4))
+        assert await seconds_to_fail(refs)
+        network.lead = structs.replace(network.lead, voters_term=SALVAGE_LEAP + 9)
+        assert await refs.get("key") == [None]
 
     run(story)
 

@@ -212,7 +212,7 @@ class JournalRefs:
             self._doubt(self._leader)
 
     def _doubt_if_outdated(self, map: Map) -> None:
-        if self._leader and self._lead and self._lead.voters_term < map.voters_term:
+        if self._leader and self._lead and self._lead.is_stale_beside(map):
             self._doubt(self._leader)
 
     def _doubt(self, leader: Node) -> None:
@@ -269,7 +269,7 @@ class JournalRefs:
         if not done:
             return None
         leader, lead = done.pop().result()
-        if lead.voters_term >= live.map.voters_term:
+        if not lead.is_stale_beside(live.map):
             if lead.has_parted:
                 self.on_parting()
             self._leader, self._lead, self._missed_at = leader, lead, -inf
@@ -301,7 +301,7 @@ class JournalRefs:
             named = await LEADER.each(self._peers, self._members, None)
             if sum(leader == node for leader in named.values()) < majority(self._members):
                 return None
-        return lead if lead.voters_term >= map.voters_term else None
+        return None if lead.is_stale_beside(map) else lead
 
     async def _unknown_leader_of(self, node: Node) -> Node | None:
         """The leader may have been added or moved since this process's map."""

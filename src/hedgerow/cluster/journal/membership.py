@@ -59,12 +59,14 @@ class Membership:
     def lead(self, last: Lead | None) -> Lead:
         """For the leader, and a caller that has had `last` from an earlier one."""
         chain, position = self._member.replica.chain, self._member.applied
+        map = Map.decode(row[0]) if (row := self._member.table.get(MAP)) else None
         return Lead(
-            Map.decode(row[0]).origin if (row := self._member.table.get(MAP)) else "",
+            map.origin if map else "",
             chain.change_at(position).lineage[-1].term,
             position,
             chain.life_at(position),
             has_parted=last is not None and chain.descends_from(last.position, last.life) is False,
+            machines=frozenset(it.id for it in map.machines) if map else frozenset(),
         )
 
     def _with_other_heirs(self, map: Map) -> Map:

@@ -9,6 +9,8 @@ import msgspec
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.journal.consensus.chain import Position
 from hedgerow.cluster.journal.consensus.election import Order
+from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP
+from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.storage.refs import Entry, Guard, Life
 
@@ -73,6 +75,16 @@ class Lead(msgspec.Struct, frozen=True):
     life: int
     has_parted: bool
     """Whether it lacks what the caller's last leader had committed."""
+    machines: frozenset[str] = frozenset()
+    """Those in its map, if it has one."""
+
+    def is_stale_beside(self, map: Map) -> bool:
+        """A stale store that grows can pass the map's term. But it lacks the voters that the true one has added."""
+        if self.voters_term < map.voters_term:
+            return True
+        is_salvaged = self.voters_term // SALVAGE_LEAP > map.voters_term // SALVAGE_LEAP
+        has_all = not self.machines or self.machines.issuperset(map.voters)
+        return self.origin == map.origin and not (is_salvaged or has_all)
 
 
 class LeaderMethod(Method[Request, Answer]):
