@@ -24,4 +24,4 @@
 | 5 million rows, in writes of 500,000 | 3.0 |
 | 50 million | 6.9 |
 
-**Left.** Every write's object must be read, so "about 10 s" cannot hold for any number of writes. That would take claims stored together, which is a new format. The first question about an epoch still reads its catalog, as does each after a deletion, and a proof of absence verifies the log's index once in 10 s.
+**Left.** Every write's object had still to be read, which [spare runs](spare-runs.md) later ended. The first question about an epoch still reads its catalog, as does each after a deletion, and a proof of absence verifies the log's index once in 10 s.

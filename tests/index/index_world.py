@@ -17,6 +17,7 @@ from world import SimulatedLoop
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders
 from hedgerow.cluster.indexing.home import home_handlers
 from hedgerow.cluster.indexing.protocol import Questions
+from hedgerow.cluster.indexing.spares import keep_spares
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.map import shares
 from hedgerow.cluster.map.live import LiveMap, MemorySource
@@ -112,7 +113,7 @@ class Network:
 
         name, live = process.name, process.live
         serving = live.run_with(lambda: live.me.index or None, serve)
-        await asyncio.gather(live.follow(), serving, folders.remove_when_unused(live))
+        await asyncio.gather(live.follow(), serving, folders.remove_when_unused(live), keep_spares(process))
 
     def kill(self, name):
         self.servers.pop(name, None)
@@ -166,7 +167,7 @@ class Network:
             )
 
     def is_suspect(self, node, role):
-        return node.name not in self.servers
+        return node.name not in (self.machines if role == "home" else self.servers)
 
     def healthy_first(self, nodes, role):
         return sorted(nodes, key=lambda node: self.is_suspect(node, role))

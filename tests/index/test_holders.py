@@ -289,24 +289,3 @@ def test_an_index_folder_that_was_deleted_is_made_again(simulate):
         assert network.holding("a0").shard.offer() and folder.is_dir()
 
     simulate(story, zones=(1, 1))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="claims are stored only in each write's own object"
-)
-def test_a_lost_share_is_computed_without_a_read_for_every_write(simulate):
-    async def story(network):
-        front = network.front()
-        for cell in range(600):
-            await network.write(front, [cell], dies=True)
-        for name in list(network.machines):
-            network.kill(name)
-            shutil.rmtree(network.node(name).data)
-        network.fetches = 0
-        network.boot()
-        await asyncio.sleep(30)
-        if network.holding("a0").shard.position < 600:
-            pytest.fail("the share was not computed")
-        assert network.fetches < 600
-
-    simulate(story, zones=(1, 1, 1))

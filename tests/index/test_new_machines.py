@@ -46,7 +46,7 @@ class Zone:
             self.shards[node.name] = shard = Shard(folder, self.log, share.slots, **options)
             self.held[node.name, its_history][folder.name] = shard
             live = SimpleNamespace(
-                map=SimpleNamespace(index=self.index, next_index=()), me=node, node=self.node
+                map=SimpleNamespace(index=self.index, next_index=(), voters=()), me=node, node=self.node
             )
             peers = SimpleNamespace(live=live, call=self.call, is_suspect=lambda *_: False)
             self.copiers[node.name] = Copier(peers, its_history, share.slots, shard, folder)

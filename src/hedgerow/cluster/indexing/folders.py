@@ -1,4 +1,7 @@
-"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots."""
+"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots.
+
+Spare runs lie in `repair/index/`, in a folder with no slots.
+"""
 
 import asyncio
 from collections import Counter
@@ -7,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from hedgerow.cluster.indexing.protocol import Listed
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.settings.config import Node
 from hedgerow.index import histories, run
@@ -15,13 +19,46 @@ from hedgerow.index.slots import Slots
 from hedgerow.storage import own_files
 
 _HALF = 8
+_SPARES = "repair/index"
 _ENDING_SECONDS = 3
 """The index's process has ended by then."""
 
 
+def name_of(history: str, slots: Slots = 0) -> str:
+    return f"{history[:_HALF]}{slots:08x}"
+
+
+def slots_of(folder: str) -> Slots:
+    return int(folder[_HALF:], 16)
+
+
+def as_spare(listed: Listed) -> Listed:
+    return listed._replace(folder=name_of(listed.folder))
+
+
+def path_of(me: Node, listed: Listed) -> Path:
+    return Path(me.data, "index" if slots_of(listed.folder) else _SPARES, listed.folder, listed.extent.name())
+
+
+def prepare_for_spare(path: Path) -> Path:
+    """Returns a scratch file's path. The spares of other histories go."""
+    for folder in reversed(path.parents[:3]):
+        folder.mkdir(exist_ok=True)
+    histories.remove_all(path.parents[1], but=path.parent.name)
+    return path.with_name("copy.tmp")
+
+
+def all_runs(me: Node) -> list[Listed]:
+    return _runs_in(_folders(me)) + spare_runs(me)
+
+
+def spare_runs(me: Node) -> list[Listed]:
+    return _runs_in(own_files.folders(Path(me.data, _SPARES), histories.NAME))
+
+
 def prepare(me: Node, history: str, slots: Slots) -> Path:
     """A new folder starts with links to the node's runs that have any of its slots. A shard tests what it finds."""
-    folder, others = Path(me.data, "index", f"{history[:_HALF]}{slots:08x}"), _folders(me)
+    folder, others = Path(me.data, "index", name_of(history, slots)), _folders(me)
     with suppress(OSError):  # What is not linked is copied.
         folder.mkdir(parents=True)
         for other in others:
@@ -36,7 +73,7 @@ def sizes(me: Node) -> Counter[Slots]:
     """The bytes of each share's ids. A run's values and its other slots need no memory."""
     found = Counter[Slots]()
     for folder in _folders(me):
-        slots = int(folder.name[_HALF:], 16)
+        slots = slots_of(folder.name)
         for path in own_files.files(folder, run.NAME):
             with suppress(OSError, Damaged):
                 if (its := Extent.of(path.name).slots) & slots:
@@ -60,6 +97,16 @@ async def remove_when_unused(live: LiveMap) -> NoReturn:
         await asyncio.to_thread(remove, live.me)
 
     await live.run_with(lambda: not live.me.index or None, clear)
+
+
+def _runs_in(folders: list[Path]) -> list[Listed]:
+    found = []
+    for folder in folders:
+        for path in own_files.files(folder, run.NAME):
+            with suppress(OSError), path.open("rb", buffering=0) as file:
+                seed = int.from_bytes(file.read(8), "little")
+                found.append(Listed(folder.name, Extent.of(path.name), seed, path.stat().st_size))
+    return sorted(found)
 
 
 def _folders(me: Node) -> list[Path]:

@@ -4,11 +4,10 @@ import asyncio
 import os
 from collections.abc import Mapping
 from contextlib import suppress
-from pathlib import Path
 
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.indexing import folders, protocol
-from hedgerow.cluster.indexing.protocol import CRAMPED, IS_MARKED, READ
+from hedgerow.cluster.indexing.protocol import CRAMPED, IS_MARKED, READ, RUNS, Listed
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.index import histories
@@ -31,7 +30,7 @@ def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:
         folder, extent, offset = request
 
         def read() -> bytes:
-            with Path(me.data, "index", folder, extent.name()).open("rb") as file:
+            with folders.path_of(me, Listed(folder, extent, 0, 0)).open("rb") as file:
                 return os.pread(file.fileno(), protocol.PART_BYTES, offset)
 
         with suppress(OSError):
@@ -39,4 +38,5 @@ def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:
                 return await asyncio.to_thread(read)
         raise Unavailable("it no longer has that file")
 
-    return READ.served_by(read_part) | IS_MARKED.served_by(is_marked) | CRAMPED.served_by(cramped)
+    files = {**READ.served_by(read_part), **RUNS.served_by(lambda _: asyncio.to_thread(folders.all_runs, me))}
+    return files | IS_MARKED.served_by(is_marked) | CRAMPED.served_by(cramped)

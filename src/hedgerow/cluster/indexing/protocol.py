@@ -22,6 +22,16 @@ Answer = TypeVar("Answer")
 Offer: TypeAlias = dict[str, list[Extent] | None]
 """By folder: the runs that may be copied, or None until its shard has tested them."""
 
+
+class Listed(NamedTuple):
+    """A run's file on some machine. Nobody has tested it against the log."""
+
+    folder: str
+    extent: Extent
+    seed: int
+    size_bytes: int
+
+
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
 PART_BYTES = 2 << 20
@@ -175,5 +185,6 @@ CRAMPED = Method[None, list[Slots]]("home", "cramped")
 """Those of its shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")
 OFFER = Method[str, Offer]("index", "offer")
+RUNS = Method[None, list[Listed]]("home", "runs")
 READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
 """Not the index's process, which is answering for two while another copies its runs."""

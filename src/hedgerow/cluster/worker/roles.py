@@ -22,6 +22,7 @@ from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.indexing.folders import remove_when_unused
 from hedgerow.cluster.indexing.home import home_handlers
+from hedgerow.cluster.indexing.spares import keep_spares
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
@@ -208,7 +209,7 @@ async def run_keeper(
         None if cluster.s3 else roll,
     )
     noting = note_stale_journals(me, refs, partial(open_objects, cluster, me, peers))
-    await asyncio.gather(keeping, noting, collect(), remove_when_unused(live))
+    await asyncio.gather(keeping, noting, collect(), remove_when_unused(live), keep_spares(peers))
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
