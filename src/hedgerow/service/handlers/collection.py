@@ -4,12 +4,16 @@ import asyncio
 import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
+
+from blake3 import blake3
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
 from hedgerow.collect import check, deletion, epochs, full, keys, lost_bundles, mark, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.cells.index_check import Unanswered
+from hedgerow.engine.coordination.long_jobs import Dropped, LongJob
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import records
@@ -28,8 +32,8 @@ _MOST_OUTAGES = 100
 _NAMED_OP_IDS = 20
 _LONGEST_PAUSE_SECONDS = 5
 
-_jobs: dict[tuple[int, object], tuple[asyncio.Task[Any], list[Unavailable]]] = {}
-"""Each with the outages that it has met."""
+_jobs: dict[tuple[int, object], tuple[asyncio.Task[Any], list[Unavailable], asyncio.Event]] = {}
+"""Each with the outages that it has met, and an event that polls set."""
 
 
 @handler
@@ -39,7 +43,7 @@ async def get_epoch(engine: Engine, request: messages.GetEpoch) -> int:
 
 @handler
 async def collect(engine: Engine, request: messages.Collect) -> Collected | Failure | None:
-    async def work() -> Collected:
+    async def work(_: asyncio.Event) -> Collected:
         if kept := await deletion.why_kept(engine):
             raise WrongStore(identity.advice(kept))
         return await full.collect(engine, request.after)
@@ -82,11 +86,18 @@ async def _refuse_once_if_broken(engine: Engine, call_id: str) -> None:
 
 @handler
 async def check_store(engine: Engine, request: messages.Check) -> Checked | Failure | None:
-    return await _poll(engine, request, lambda: check.check(engine))
+    async def encoded() -> bytes:
+        return records.encode(await check.check(engine))
+
+    async def work(polled: asyncio.Event) -> Checked:
+        job = LongJob(engine.answers.board, blake3(b"check " + records.encode(request)).hexdigest(20), polled)
+        return records.decode(await job.result(encoded), type=Checked)
+
+    return await _poll(engine, request, work)
 
 
 async def _poll(
-    engine: Engine, request: object, work: Callable[[], Coroutine[Any, Any, T]]
+    engine: Engine, request: object, work: Callable[[asyncio.Event], Coroutine[Any, Any, T]]
 ) -> T | Failure | None:
     """Start the request's job unless this process has, and return its result if that comes soon.
 
@@ -95,17 +106,23 @@ async def _poll(
     key = id(engine), request
     if key not in _jobs:
         outages: list[Unavailable] = []
-        job = spawn(_persist(engine, work, outages))
-        job.add_done_callback(lambda _: job.get_loop().call_later(_KEPT_SECONDS, _jobs.pop, key, None))
-        _jobs[key] = job, outages
-    job, outages = _jobs[key]
+        job = spawn(_persist(engine, partial(work, polled := asyncio.Event()), outages))
+        job.add_done_callback(lambda done: done.get_loop().call_later(_KEPT_SECONDS, _forget, key, done))
+        _jobs[key] = job, outages, polled
+    job, outages, polled = _jobs[key]
+    polled.set()
     await asyncio.wait([job], timeout=_POLL_SECONDS)
     if job.done():
-        _jobs.pop(key, None)
+        _forget(key, job)
         return job.result()
     if outages:
         await _reach(engine, outages[-1])
     return None
+
+
+def _forget(key: tuple[int, object], job: asyncio.Task[Any]) -> None:
+    if key in _jobs and _jobs[key][0] is job:
+        del _jobs[key]
 
 
 async def _reach(engine: Engine, outage: Unavailable) -> None:
@@ -128,7 +145,7 @@ async def _see_through(engine: Engine, outage: Unavailable) -> bool:
 
 async def _persist(
     engine: Engine, work: Callable[[], Coroutine[Any, Any, T]], outages: list[Unavailable]
-) -> T | Failure:
+) -> T | Failure | None:
     """Each outage is borne for a while. An object that is gone will hardly come back."""
     now = asyncio.get_running_loop().time
     tries, deadline, outlasted = 0, math.inf, 0
@@ -137,6 +154,8 @@ async def _persist(
         while True:
             try:
                 return await work()
+            except Dropped:
+                return None
             except Unavailable as error:
                 if watching and watching.done() and watching.result() and outlasted < _MOST_OUTAGES:
                     tries, deadline, outlasted, watching = 0, math.inf, outlasted + 1, None
