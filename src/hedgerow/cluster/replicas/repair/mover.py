@@ -58,6 +58,7 @@ REST_SECONDS = 1.0
 IDLE_REST_RATIO = 20
 ROLL_CALL_REST_RATIO = 4
 LONGEST_REST_SECONDS = 20
+CROWDED_OUT_SECONDS = 900
 POLL_SECONDS = 0.2
 POLLS_A_SECOND = 30
 LAGGARD_SECONDS = 5
@@ -100,6 +101,7 @@ class Mover:
         self._failed: set[str] = set()
         """The machines that get nothing more in this pass."""
         self._has_placed = False
+        self._crowded_out: dict[int, tuple[object, Mapping[str, Mapping[Effect, int]], float]] = {}
         self._watermark, self._watermark_seen_at = (0, 0), 0.0
         self._set_back_at = -math.inf
         self._placer = Placer(peers, maker)
@@ -279,7 +281,31 @@ class Mover:
             entries = one_for_each(await self._catalog.call(Catalog.misplaced, epoch), NAME)
             ks = np.where(are_long(entries), layout.fitting_k, np.minimum(ks_of(entries), layout.fitting_k))
             due = entries[first_away[slots_of(entries)] >= np.maximum(ks + layout.f, LEAST_OWNERS)]
-            await map_limited(lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE)
+            state = map.version, team, hash(due.tobytes())
+            if not self._still_lacks_room(epoch, state):
+                runs = await map_limited(
+                    lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE
+                )
+                full = set[str]().union(*(left.crowded for left in runs)) & self._heard.keys()
+                if full and not self._failed and sum(len(left.deferred) for left in runs) == len(due):
+                    rooms = {id: self._heard[id].rooms for id in full}
+                    self._crowded_out[epoch] = state, rooms, time.monotonic() + CROWDED_OUT_SECONDS
+
+    def _still_lacks_room(self, epoch: int, state: object) -> bool:
+        """Whether to ask again about all that waits for a full disk would be in vain."""
+        then, rooms, until = self._crowded_out.get(epoch, (None, {}, 0))
+        if (
+            then == state
+            and time.monotonic() < until
+            and all(
+                id in self._heard and self._heard[id].rooms[effect] <= max(room, 0)
+                for id in rooms
+                for effect, room in rooms[id].items()
+            )
+        ):
+            return True
+        self._crowded_out.pop(epoch, None)
+        return False
 
     async def _place(self, map: Map, team: Collection[str], entries: Entries) -> Left:
         await give_way(self._live.me)
