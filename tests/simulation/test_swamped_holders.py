@@ -57,6 +57,7 @@ def test_a_report_of_one_object_does_not_read_its_whole_epoch():
             read_bytes.clear()
             [found] = (await holder.report([name], verifies=True)).found
             assert (bool(found.sound), found.is_missed) == (name in held, False)
+            assert await machine.disk.verify(name) == ("good" if name in held else "missing")
             assert read_bytes.total() < 100_000
 
     weighed = (

@@ -122,8 +122,10 @@ class Listing:
     def search_all(self, digests: Collection[bytes]) -> list[Record]:
         """`find_all` that gives nothing of an object only if the whole index has just been verified."""
         found = self.find_all(digests)
-        if len({it.digest[:DIGEST_BYTES] for it in found}) == len(digests):
-            return found
+        is_all = len({it.digest[:DIGEST_BYTES] for it in found}) == len(digests)
+        return found if is_all else self._made_sure(found, digests)
+
+    def _made_sure(self, found: list[Record], digests: Collection[bytes]) -> list[Record]:
         if self._index is None or self.view.indexed < _TRUSTED_ENTRIES:
             return self._sift(digests)
         status, period = os.fstat(self._index), time.monotonic() // _TRUSTED_SECONDS
@@ -147,8 +149,8 @@ class Listing:
         return [it for it in records if it.digest[:DIGEST_BYTES] in digests and it.end <= self.log.size]
 
     def search(self, digest: bytes) -> list[Record]:
-        """`find`, for certain, at the cost of reading the whole index."""
-        records = self._in(self._entries() + self._unsettled, digest[:DIGEST_BYTES])
+        """`find`, once the whole index has just been verified."""
+        records = self._made_sure(self.find_any(digest[:DIGEST_BYTES]), {digest[:DIGEST_BYTES]})
         return [record for record in records if record.digest == digest]
 
     def kept(self) -> NDArray[np.void]:
