@@ -30,9 +30,9 @@ A hard link is one more reason why a generation is not ours.
 
 ## Cost
 
-- A change of host copies the refs, and needs room for that. On a full shared disk, only the host that has the turn can run `gc`, and not after its reboot.
+- A change of host copies the refs, and needs room for that. [A ballast holds it](bugs/only_one_host_can_collect_a_full_shared_disk.md).
 - `refs.sqlite` is no longer the metadata of such a folder.
-- A host that is killed between its two renames stops readers with no right to write, until someone with that right comes.
+- A host that is killed between its two renames [stopped readers with no right to write](bugs/host_killed_in_a_change_of_turn_stops_readers.md), until 0.8.0.
 - Two copies of one running virtual machine have the same boot id and mount. They would share a generation, as they shared a turn before.
 
 ## Tests

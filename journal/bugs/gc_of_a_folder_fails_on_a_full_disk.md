@@ -10,6 +10,6 @@ A first try left it empty to say so. Another thread took a file that had just be
 
 **Cost.** Up to 8 MiB in each folder, and a `stat` for each 64 KiB that is stored.
 
-**Limits.** A store has none until this release has written to it. A program that is still filling the disk may take the room first. Quotas, inodes and small programs [came later](gc_cannot_free_a_folder_that_used_up_its_inodes.md).
+**Limits.** A store has none until this release has written to it. A program that is still filling the disk took the room first, until [that was lent instead](../lent-room.md). Quotas, inodes and small programs [came later](gc_cannot_free_a_folder_that_used_up_its_inodes.md).
 
 **Tests.** In `tests/storage/test_full_disk.py`.

@@ -69,6 +69,36 @@ fill = f"setpriv --reuid={filler} dd if=/dev/zero"
 shell(f"({fill} bs=1M; sync -f disk; {fill} bs=1k) > disk/other 2> /dev/null")
 call("print(store.gc().objects > 0)")
 """
+COLLECT_BESIDE_A_FILLER = """
+import os, subprocess, sys, hedgerow
+from hedgerow.folder import ballast
+from hedgerow.storage.folder_refs import sqlite
+disk, is_open = sys.argv[1], sys.argv[2] == "True"
+if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "none", disk]).returncode:
+    sys.exit(77)
+
+def then_fill(step):
+    def both(*arguments, **named):
+        step(*arguments, **named)
+        subprocess.run(f"cat /dev/zero >> {disk}/other 2> /dev/null", shell=True)
+    return both
+
+store = hedgerow.connect(f"{disk}/lab")
+main = store.create_branch("main")
+for number in range(100):
+    main.import_rows(dict(id=[str(number)]))
+store.create_branch("job").import_rows(dict(id=["a"], payload=[os.urandom(16 << 20)]))
+with sqlite._in_use:
+    sqlite._disconnect_all()
+if is_open:
+    store.refs()
+ballast.give_up_if_full = then_fill(ballast.give_up_if_full)
+sqlite.SqliteRefs.disconnect = then_fill(sqlite.SqliteRefs.disconnect)
+then_fill(int)()
+store.delete_branch("job", force=True)
+names = [ref.name for ref in store.refs()]
+print(store.gc().objects > 0, names, store.snapshot("main").count(), store.check().findings)
+"""
 
 
 def run(program, *arguments):
@@ -118,17 +148,18 @@ def test_garbage_is_freed_each_time_that_another_program_has_filled_the_disk(tmp
     assert done.stdout == "True 0 2\nTrue 0 8\n", done.stderr
 
 
-_TO_THE_RESERVE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the ballast's blocks go to the file system's reserve"
-)
-
-
-@pytest.mark.parametrize("filler", [4401, pytest.param(4400, marks=_TO_THE_RESERVE)], ids=["a user", "root"])
+@pytest.mark.parametrize("filler", [4401, 4400], ids=["a user", "root"])
 def test_garbage_is_freed_whoever_has_filled_an_ext4(tmp_path, filler):
     done = run_with_own_mounts(COLLECT_ON_EXT4, tmp_path, filler)
     if done.returncode and not re.search("Unavailable: .*(full|No space)", done.stderr):
         pytest.fail(done.stderr)
     assert done.stdout == "True\n", done.stderr
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_so_it_is_while_another_program_takes_all_room_that_is_freed(tmp_path, is_open):
+    done = run_with_own_mounts(COLLECT_BESIDE_A_FILLER, tmp_path, is_open)
+    assert done.stdout == "True ['main'] 100 []\n", done.stderr
 
 
 def test_a_small_store_holds_no_room_and_a_disk_that_has_room_keeps_it(tmp_path):

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import psutil
 
+from hedgerow.storage import stalls
+
 _LOCAL_TYPES = {
     *("apfs", "bcachefs", "btrfs", "exfat", "ext2", "ext3", "ext4", "f2fs", "fuseblk", "hfs"),
     *("ntfs3", "overlay", "ramfs", "tmpfs", "vfat", "xfs", "zfs"),
@@ -72,4 +74,5 @@ def private_folder(folder: Path) -> Path:
     # Releases before 0.6.0 used a shorter name, and their indexes there may hold what never committed.
     working = mine / hashlib.sha256(os.fsencode(folder.resolve())).hexdigest()[:20]
     working.mkdir(exist_ok=True)
+    stalls.count_with(folder, working)
     return working

@@ -45,12 +45,14 @@ def _draft_of(path: Path) -> Path:
     return path.with_name(f".{path.name}.{os.urandom(8).hex()}")
 
 
-def put_file(path: Path, content: bytes, like: Path) -> None:
+def put_file(path: Path, content: bytes, like: Path, room_bytes: int = 0) -> None:
     """Make or replace a file. It has its rights before it has its name, so a kill leaves none without."""
     draft = _draft_of(path)
     try:
         with draft.open("xb") as file:
             match(file.fileno(), like)
+            if room_bytes:
+                os.posix_fallocate(file.fileno(), 0, room_bytes)
             file.write(content)
         draft.replace(path)
     except OSError:

@@ -3,6 +3,7 @@
 No call to a disk can be interrupted. So a caller with a timeout watches from its own thread, and leaves it behind.
 """
 
+import math
 import os
 import threading
 import time
@@ -20,6 +21,7 @@ _STREAK_SECONDS = 2.0
 """A call that begins this soon after a failure of its kind goes on with the same wait."""
 _QUEUED_SECONDS = 0.1
 """A wait that took this long may have had others behind it."""
+_TOGETHER_SECONDS = 1.0
 
 
 @dataclass(eq=False)
@@ -52,10 +54,8 @@ def waiting(folder: Path, kind: str) -> Iterator[None]:
     try:
         yield
         _failures.pop(key, None)
-        if (now := time.monotonic()) - began > _QUEUED_SECONDS:
-            for other in _waits.copy():
-                if other.began > began and (other.folder, other.kind) == key:
-                    other.since = now
+        if time.monotonic() - began > _QUEUED_SECONDS:
+            _start_again(wait, began)
     except Exception:
         if wait.reason:
             _failures[key] = wait, time.monotonic()
@@ -63,6 +63,18 @@ def waiting(folder: Path, kind: str) -> Iterator[None]:
     finally:
         _current.reset(before)
         _waits.discard(wait)
+
+
+def moved() -> None:
+    """The wait of this context has got further. Those that began with it or later share its disk, or are behind it."""
+    if wait := _current.get():
+        _start_again(wait, wait.began - _TOGETHER_SECONDS)
+
+
+def _start_again(like: Wait, after: float) -> None:
+    """The next look applies it. To go through the waits here would make a long queue ever slower."""
+    key = like.folder, like.kind
+    _moves[key] = min(after, _moves.get(key, (after,))[0]), time.monotonic()
 
 
 def working(folder: Path, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -81,14 +93,27 @@ def explain(reason: str) -> None:
         wait.reason = reason
 
 
+def count_with(folder: Path, annex: Path) -> None:
+    """Waits in this other folder are the first one's too."""
+    _annexes[folder] = annex
+
+
 def longest(folder: Path) -> tuple[float, str]:
     """The seconds of the longest wait, and what any is known to be for. Any thread may ask."""
-    waits, now = [wait for wait in _waits.copy() if wait.folder.is_relative_to(folder)], time.monotonic()
+    places, now = {folder, _annexes.get(folder, folder)}, time.monotonic()
+    waits = [wait for wait in _waits.copy() if any(map(wait.folder.is_relative_to, places))]
+    moves = {key: _moves.pop(key, (math.inf, 0.0)) for key in {(wait.folder, wait.kind) for wait in waits}}
+    for wait in waits:
+        after, moved_at = moves[wait.folder, wait.kind]
+        wait.since = max(wait.since, moved_at) if wait.began > after else wait.since
     seconds = max((wait.seconds(now) for wait in waits), default=0.0)
     return seconds, max((wait.reason for wait in waits), default="")
 
 
 _waits: set[Wait] = set()
+_moves: dict[tuple[Path, str], tuple[float, float]] = {}
+"""The waits that began after the first time start again at the second."""
+_annexes: dict[Path, Path] = {}
 _failures: dict[tuple[Path, str], tuple[Wait, float]] = {}
 _current: ContextVar[Wait | None] = ContextVar("wait", default=None)
 os.register_at_fork(after_in_child=_waits.clear)

@@ -7,12 +7,18 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
+from itertools import product
 from pathlib import Path
 
+from hedgerow.storage import stalls
 from hedgerow.storage.mounts import file_system
 
 _SYNCED_WHOLE = {"ext4", "xfs", "btrfs", "tmpfs", "nfs", "nfs4"}
 """Others, such as those of FUSE, may ignore the call."""
+STEP_BYTES = 1 << 20
+_BEGIN, _FINISH = 2, 7
+"""The flags of sync_file_range(2)."""
+_sync_file_range = getattr(ctypes.CDLL(None, use_errno=True), "sync_file_range", None)
 
 
 _anchors: dict[str, str] = {}
@@ -42,6 +48,22 @@ def make_folder(path: Path) -> None:
     path.mkdir(exist_ok=True)
     with suppress(PermissionError):  # Only one who may list a folder can sync it.
         sync_folder(path.parent)
+
+
+def write_in_steps(descriptor: int, data: memoryview) -> None:
+    """Fill a new file, which must still be synced. One long call to a slow disk would look like a hang."""
+    written = 0
+    while written < len(data):
+        written += os.write(descriptor, data[written : written + STEP_BYTES])
+        stalls.moved()
+    for flags, start in product((_BEGIN, _FINISH), range(0, len(data), STEP_BYTES)):
+        if not _sync_file_range:
+            return
+        if _sync_file_range(descriptor, ctypes.c_int64(start), ctypes.c_int64(STEP_BYTES), flags):
+            if (number := ctypes.get_errno()) == errno.ENOSYS:
+                return
+            raise OSError(number, os.strerror(number))  # The sync would not report it again.
+        stalls.moved()
 
 
 @cache

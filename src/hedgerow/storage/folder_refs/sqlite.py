@@ -131,7 +131,9 @@ class SqliteRefs:
                         raise Moved(f"{self._path} has been moved or replaced since it was opened")
                     return work()
                 except (sqlite3.OperationalError, OSError) as error:
-                    is_full = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_IOERR_SHMSIZE
+                    is_full = (code := getattr(error, "sqlite_errorcode", 0)) == sqlite3.SQLITE_IOERR_SHMSIZE
+                    if (is_full or code == sqlite3.SQLITE_FULL) and self._turns.is_local:
+                        self.disconnect()  # Only the first to open the files can give them room.
                     raise Unavailable(f"{self._path}: {'the disk is full' if is_full else error}") from error
                 except sqlite3.DatabaseError as error:
                     self._turns.require_present()
@@ -184,11 +186,10 @@ class SqliteRefs:
                 raise Passing(self._path)
 
     def _read_copy(self, turn: Turn, work: Callable[[sqlite3.Connection], T]) -> T:
-        if turn.is_closed:
-            raise Passing(self._path)
         with self._unless_passed(turn):
-            result = work(self._copy_of(self._turns.main_file(turn)))
-        if self._turns.current() != turn:
+            result = work(copy := self._copy_of(self._turns.main_file(turn)))
+        is_kept = not turn.is_closed or self._turns.will_keep(turn, _revision(copy))
+        if self._turns.current() != turn or not is_kept:
             raise Passing(self._path)
         return result
 
@@ -215,7 +216,11 @@ class SqliteRefs:
             if not may_write(needed):
                 raise Unauthorized(f"this process has no right to write to {needed}")
         if not self._turns.is_ours(turn):
-            turn = self._turns.take(turn, lambda old, new: _save(self._copy_of(old), new, like=old))
+            turn = self._turns.take(
+                turn,
+                lambda old: _revision(self._copy_of(old)),
+                lambda old, new: _save(self._copy_of(old), new, like=old),
+            )
         with self._unless_passed(turn):
             self._turns.settle(turn)
             may_create = not (self._has_existed or turn.number)
@@ -244,6 +249,10 @@ def _save(source: sqlite3.Connection, new: Path, like: Path) -> None:
         db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
         source.backup(db)
         db.executescript("PRAGMA journal_mode = WAL")
+
+
+def _revision(db: sqlite3.Connection) -> int:
+    return int(db.execute("SELECT revision FROM clock").fetchall()[0][0])
 
 
 def _prepare(db: sqlite3.Connection) -> None:

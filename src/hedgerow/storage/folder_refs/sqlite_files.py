@@ -17,6 +17,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage import byte_locks, rights, stalls
 from hedgerow.storage.byte_locks import Range
 from hedgerow.storage.folder_refs import sqlite_layout as layout
+from hedgerow.storage.folder_refs import sqlite_room
 from hedgerow.storage.folder_refs.sqlite_layout import Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -151,6 +152,9 @@ class Database:
         """SQLite would give them the main file's mode only after their names, and never its group."""
         if byte_locks.try_lock(self._main, layout.MAIN_USERS):  # Otherwise another program is opening them.
             try:
+                if self._is_local and (lent := sqlite_room.lend_if_full(self._paths[0])) is not None:
+                    self._descriptors.callback(os.close, lent)
+                    self._share(lent, layout.INDEX_USERS)
                 for path in paths:
                     if not path.exists():
                         rights.put_file(path, b"", like=self._paths[0])

@@ -34,6 +34,8 @@ _LOCAL_VIEW = "local"
 _ROOT = f"0-{_LOCAL_VIEW}-0"
 """The first generation, which is `refs.sqlite` itself."""
 _GENERATION = re.compile(r"(\d+)-(\w+)-\w+")
+_PROMISE = re.compile(r"r(\d+)$")
+"""The end of a generation's name. Its copy began after the one before it had reached this revision."""
 _BATON = re.compile(rf"(\d+)\.(open|closed)\.({_GENERATION.pattern})")
 _MAPPED_SECONDS = 24 * 3600
 """How long another view's index outlives its generation. Losing a mapped file can kill a process that was paused."""
@@ -45,7 +47,7 @@ class Turn(NamedTuple):
     """It rises with every rename. At 0 there is no baton yet."""
     generation: str = _ROOT
     is_closed: bool = False
-    """Its generation is being copied, and nothing in it counts."""
+    """Its generation is being copied, and no write to it counts."""
 
     @property
     def name(self) -> str:
@@ -117,7 +119,7 @@ class Turns:
             return error.errno in (errno.ENOTEMPTY, errno.EEXIST)
         return False
 
-    def take(self, turn: Turn, copy: Callable[[Path, Path], None]) -> Turn:
+    def take(self, turn: Turn, revision: Callable[[Path], int], copy: Callable[[Path, Path], None]) -> Turn:
         """Start a generation of ours. `copy` is given the old main file and the new, and makes that durable."""
         if time.monotonic() - self._seen_since < TURN_SECONDS:
             raise Passing(self._root)
@@ -127,7 +129,7 @@ class Turns:
         try:
             if turn.generation == _ROOT:
                 self._shut_out_earlier_releases()
-            rights.mkdir(new)
+            rights.mkdir(new := Path(f"{new}r{revision(self.main_file(turn))}"))
             copy(self.main_file(turn), new / self._root.name)
             sync_folder(new)
             sync_folder(self._folder)
@@ -136,6 +138,12 @@ class Turns:
             self._seen = self._pass_on(turn, turn.generation)  # It raises `Passing` if another has finished.
             raise
         return self._pass_on(turn, new.name)
+
+    def will_keep(self, turn: Turn, revision: int) -> bool:
+        """Whether any copy that may follow a closed turn has a revision that was just read. A later copy will."""
+        refresh(self._folder)
+        begun = (name for name in os.listdir(self._folder) if name.startswith(f"{turn.number + 1}-"))
+        return all((promised := _PROMISE.search(name)) and int(promised[1]) >= revision for name in begun)
 
     def settle(self, turn: Turn) -> None:
         """Make a turn durable, and delete what it has made useless. Call it before the first write."""
