@@ -23,8 +23,9 @@ A hang in the index's or the leases' own threads, or in a page fault that holds 
 **Test.** `tests/client/test_hung_folder.py`.
 
 **Left by the first fix,** and found by a model that tested it. A hang in the threads of the index or the leases was not seen: those now count as waiting while their thread does not run, since their work may rightly be long.
-And `gc` and `check` never ended, since each "not yet" started the timeout again. That answer is now withheld while the disk keeps something waiting. A hang of the working files in `TMPDIR` is still not seen.
+And `gc` and `check` never ended, since each "not yet" started the timeout again. That answer is now withheld while the disk keeps something waiting. 0.8.0 counts the working files in `TMPDIR` too. A page fault that holds the interpreter's lock stops the caller's own thread, so nothing in that process can end it.
 
 **The opposite fault,** found by the next model. A wait began when its object was queued, so an `attach` of 200 MB to a disk of 25 MB/s ended at `timeout=3`, though an object was stored every 1.4 s.
 A wait now starts again when an earlier one of its kind ends. Later ones do not count, or a busy process would hide one file that hangs. A deletion of many objects was one wait too, and now goes in batches.
-Writes that share a slow disk evenly and all end together still look like a hang.
+Writes that shared a slow disk evenly, and all ended together, still looked like a hang. So 0.8.0 writes an object, and waits for it with `sync_file_range`, a MiB at a time, and each step counts for the writes that began with it.
+The thread's CPU clock was not used for that, since a thread that polls a hung disk runs too. Nor were the device's counters, which other programs move.

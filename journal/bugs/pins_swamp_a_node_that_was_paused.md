@@ -13,4 +13,6 @@ After such a pause, the node's other processes also restart, and log that "the r
 
 **Script.** `scripts/pins_swamp_a_node_that_was_paused.py`.
 
-**Open.**
+**Fix.** The end of a wait only leaves a note, which a watching caller applies at its next look. So a backlog costs its length. The calls to a suspect, and the restart, are unchanged.
+
+**Test.** `test_the_end_of_a_wait_does_not_go_through_the_others`, in `tests/client/test_hung_folder.py`.

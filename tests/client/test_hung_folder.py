@@ -1,11 +1,14 @@
 """A folder whose disk takes no sync for a while, or whose writer is paused."""
 
 import asyncio
+import ctypes
+import errno
 import gc
 import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from contextvars import copy_context
 from types import SimpleNamespace
 
@@ -16,11 +19,13 @@ import pytest
 import hedgerow
 from hedgerow.folder import coordinator as leases
 from hedgerow.folder import embedded
+from hedgerow.folder.ballast import BallastedObjects
 from hedgerow.index import workshop
 from hedgerow.service import messages
-from hedgerow.storage import byte_locks, stalls
+from hedgerow.storage import byte_locks, mounts, stalls, syncing
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs import sqlite_files
+from hedgerow.storage.objects import object_name
 from hedgerow.util.tasks import Batcher
 
 
@@ -75,7 +80,12 @@ def test_so_does_a_read_that_hangs_on_the_event_loop(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("where", ["index", "leases"])
-def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, where):
+@pytest.mark.parametrize("is_shared", [False, True], ids=["in the folder", "in TMPDIR"])
+def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, where, is_shared):
+    if is_shared:
+        monkeypatch.setattr(mounts, "is_local", lambda _: False)
+        monkeypatch.setattr(mounts, "tempfile", SimpleNamespace(gettempdir=lambda top=tmp_path: top))
+        tmp_path /= "store"
     hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
     store, is_thawed = hedgerow.connect(tmp_path, timeout=0.5), threading.Event()
     owner, name = (workshop.Sources, "search") if where == "index" else (leases, "_load")
@@ -205,3 +215,57 @@ def test_nor_is_the_deletion_of_many_objects(tmp_path, monkeypatch):
     asyncio.run(FolderObjects(tmp_path / "objects").delete([""] * 100_000))
 
     assert sum(waited) == pytest.approx(100) and max(waited) < 1
+
+
+@pytest.mark.parametrize("slow_step", ["write", "sync"])
+def test_nor_are_large_writes_that_share_a_slow_disk(tmp_path, monkeypatch, slow_step):
+    """The disk takes a second for each MiB, and serves the write that began second."""
+    clock, waited, unsynced = [0], [], set(range(0, 8 << 20, 1 << 20))
+    monkeypatch.setattr(stalls, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    def take(step, size_bytes):
+        clock[0] += (step == slow_step) * size_bytes / (1 << 20)
+        waited.append(stalls.longest(tmp_path)[0])
+
+    def write(descriptor, data):
+        take("write", len(data))
+        return os.write(descriptor, data)
+
+    def sync_range(descriptor, start, length, flags):
+        if flags & 4:  # SYNC_FILE_RANGE_WAIT_AFTER
+            unsynced.remove(start.value)
+            take("sync", length.value)
+
+    monkeypatch.setattr(syncing, "os", SimpleNamespace(**vars(os) | {"write": write}))
+    monkeypatch.setattr(syncing, "_sync_file_range", sync_range)
+    with stalls.waiting(tmp_path, "write"):
+        clock[0] += 0.01
+        asyncio.run(BallastedObjects(tmp_path).put(object_name(1, data := bytes(8 << 20)), data))
+
+    assert clock[0] > 8 and max(waited) < 1.1 and not unsynced
+
+
+def test_a_step_that_fails_to_reach_the_disk_fails_the_write(tmp_path, monkeypatch):
+    monkeypatch.setattr(syncing, "_sync_file_range", lambda *_: (ctypes.set_errno(errno.EIO), -1)[1])
+    objects, name = BallastedObjects(tmp_path), object_name(1, data := bytes(2 << 20))
+    with pytest.raises(hedgerow.Unavailable, match="Input/output"):
+        asyncio.run(objects.put(name, data))
+    assert not objects.holds(name)
+
+
+def test_the_end_of_a_wait_does_not_go_through_the_others(tmp_path, monkeypatch):
+    clock, looks = [0], []
+    monkeypatch.setattr(stalls, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+
+    class Watched(stalls.Wait):
+        def __getattribute__(self, name):
+            looks.append(super().__getattribute__("folder") == tmp_path)
+            return super().__getattribute__(name)
+
+    monkeypatch.setattr(stalls, "Wait", Watched)
+    with ExitStack() as waits:
+        for _ in range(200):
+            waits.enter_context(stalls.waiting(tmp_path, "write"))
+            clock[0] += 1
+
+    assert sum(looks) < 10 * 200
