@@ -196,10 +196,41 @@ def test_a_write_and_a_removal_that_both_ask_for_a_turn_do_not_undo_each_others(
 def test_the_notice_of_a_process_that_died_holds_up_the_other_kind_briefly(key, has_lease):
     async def story(world):
         race = await Race.begin(world, "row", False)
+        if key == records.LAST_REMOVAL:
+            await race.remove(race.processes[1])
         notice = Notice("dead", records.LEASE + "dead", 10**4)
         world.refs.commit({}, {key: records.encode(notice), notice.lease: b"\0" if has_lease else None})
         other = race.write if key == records.LAST_REMOVAL else race.remove
         assert isinstance(await asyncio.wait_for(other(race.processes[0]), 4), Commit)
         assert not world.refs.get(key)[0].value
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("guesses", [False, True])
+def test_a_slow_removal_holds_up_no_write_that_meets_no_removal(guesses):
+    async def story(world):
+        race = await Race.begin(world, "row", guesses)
+        history, (slow, quick), waits = race.history, race.processes, []
+        await history.branch("elsewhere", "trunk")
+        await history.do(messages.Remove, "elsewhere", data=X)
+        await history.branch("bystander")
+        slow.before_call = lambda *_: asyncio.sleep(1)
+        removing = asyncio.create_task(race.remove(slow))
+
+        async def overtake():
+            while not removing.done():
+                await history.branch(name := f"rival{world.loop.now}", "base", on=quick)
+                await race.write(quick, name)
+                await asyncio.sleep(0.5)
+
+        overtaking = asyncio.create_task(overtake())
+        while not removing.done():
+            began, (posted,) = world.loop.now, world.refs.get(records.LAST_REMOVAL)
+            await history.add("bystander", {str(began): 0}, on=quick)
+            waits += [world.loop.now - began] * bool(posted.value)
+            await asyncio.sleep(0.5)
+        await overtaking
+        assert isinstance(removing.result(), Commit) and max(waits) < 0.5
 
     simulate(0, story)

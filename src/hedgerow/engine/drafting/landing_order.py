@@ -6,6 +6,7 @@ Otherwise it appends one more, which has nothing but its place. Another key does
 so only those change it that have met a removal which their branch lacks.
 
 One that is overtaken again and again leaves a notice in the key that the other kind watches, and those wait for it.
+Writes that would change no key cannot overtake it, and go on.
 """
 
 import time
@@ -41,6 +42,7 @@ class LandingOrder:
         self._attempt, self._engine = attempt, attempt.engine
         self._recalled = attempt.engine.recall.landings
         self._overtaken_at: list[float] = []
+        self._has_met_removal = False
 
     @property
     def _watched(self) -> str:
@@ -54,13 +56,17 @@ class LandingOrder:
     def _holds_back(self) -> bool:
         return len(self._overtaken_at) > _PATIENT_DATES
 
+    @property
+    def _gives_way(self) -> bool:
+        """If both kinds have notices, the write goes first. Otherwise each new notice would overtake the other."""
+        return self.kind == "removal" or (self._has_met_removal and not self._holds_back)
+
     async def revision(self) -> int:
         """One that the other kind's key has, or has had. Each attempt reads it, unless it guesses."""
         if not self.kind:
             return _UNKNOWN
         entry = self._recalled.get(self._watched) or await self._read()
-        # If both kinds have notices, the write goes first. Otherwise each new notice would overtake the other.
-        while entry.value and not (self._holds_back and self.kind == "write"):
+        while entry.value and self._gives_way:
             await self._wait_for(entry)
             entry = await self._read()
         return entry.revision
@@ -86,7 +92,10 @@ class LandingOrder:
         if self.kind == "removal" or self._holds_back:
             return (self._own,)
         rivals = await self._engine.log.get(sorted(unseen_rivals))
-        return (self._own,) * any(each.may_remove for each in rivals.values())
+        self._has_met_removal = any(each.may_remove for each in rivals.values())
+        if self._has_met_removal:
+            await self.revision()
+        return (self._own,) * self._has_met_removal
 
     async def is_overtaken(self, written: Collection[int]) -> bool:
         """Ask after a proposal has failed. A folder's queue is in this process, and has just read the key."""
