@@ -8,6 +8,8 @@
 
 **Fix.** A token that holds nothing may bring in one upload as a guest, within 768 MiB of real cost. The room that spooling leaves shrinks with the disk. Both attaches take 0.1 s.
 
-**Cost.** A front may take 768 MiB more. A write of over 256 MiB still waits for another token's large one.
+A write of over 256 MiB never fitted that room. Such writes now share another, as large as the largest write's cost, while the machine and its cgroup have twice the memory that all at the gate may need. A fixed share of the memory was not built: with six fronts on 32 GB it would admit hardly any.
+
+**Cost.** A front may take 768 MiB more, and 6 GiB more where that is spare.
 
 **Test.** `tests/cluster/front/test_neighbours.py`.

@@ -18,7 +18,7 @@
 **Cost.** Large work that is overtaken twice starts again on the leader's node, with cold caches and a second copy of its request in the first front's memory. Each front hands over four at a time.
 A reservation still grows with the work.
 
-If [the leader's front fails it](large_write_never_lands_if_the_leaders_front_fails.md), up to two other nodes try it, under the cap. So a slow node holds a branch for long only if none of them can land the work within 2 s.
+If [the leader's front fails it](large_write_never_lands_if_the_leaders_front_fails.md), two other nodes try it. In 0.7.0 they had the cap, and dead ones counted, so a node that was 30 times slower still did any work of over a second. Now they must answer, and get a quarter of the reservation that the sender would need. So it holds a branch for long only if they are about as slow, or out of its reach.
 
 **Open.** If no other node can land it, the reservation still grows with its holder's slowness. An expected failure shows that. No rule for reservations alone can give both a bound and no livelock:
 

@@ -1,4 +1,4 @@
-# A folder's slow process never landed, or held back its branch (open for large data)
+# A folder's slow process never landed, or held back its branch
 
 **Found by** a model that simulated a folder to bound [its reservations](slow_follower_stops_all_merges.md). The earlier test had a cluster's one queue, and so showed only the third of these. 0.5.0's code has the first two.
 
@@ -23,12 +23,11 @@ Extension types were at first kept back, in case another program read them other
 
 **Cost.** One more guard in each append. A program that waits may spend time and memory on another's request. A request that is interrupted may land [until its notice goes](errand_lands_other_values.md).
 
-**Open.** A request with over 4 MiB of data, as sent or expanded, is not passed on, and holds its branch for as long as it needs. A reader who seals the branch waits for the holder too, unless a writer helps.
+**Large data** was at first not passed on, since every small writer might load gigabytes. In 0.8.0, over 4 MiB goes into an object that nothing publishes. One process at a time loads it, and only if its machine, cgroup and limits leave twice the memory that the write needs. If none has that, the holder keeps its branch for as long as it needs. A reader who seals the branch waits for the holder too, unless a writer helps.
 
 | not built | why |
 | --- | --- |
 | A cap alone, with `Unavailable` at the timeout | Large merges would never land on a busy branch. |
 | A notice for the log's end | One slow process would stop the writes to every branch. |
-| Large data in an object | Every small writer might load gigabytes. |
 
-**Tests.** `tests/simulation/test_slow_processes_of_a_folder.py`, where large data is an expected failure, and `tests/client/test_errands.py`.
+**Tests.** `tests/simulation/test_slow_processes_of_a_folder.py` and `tests/client/test_errands.py`.

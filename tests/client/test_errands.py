@@ -2,16 +2,19 @@
 
 import asyncio
 import threading
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
 
 import hedgerow
 from hedgerow.engine.coordination import lease
+from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.landing.queue import Queues
 from hedgerow.folder.embedded import Embedded
 from hedgerow.service import errands, messages
+from hedgerow.util import memory
 
 CALLS = {
     "remove": lambda store: store.branch("main").remove(["a"], op_id="slow"),
@@ -46,7 +49,11 @@ def test_a_writer_that_waits_lands_the_work_of_one_that_never_swaps(tmp_path, mo
     assert CALLS[kind](store) == commits[0]
 
 
-def test_only_large_data_is_not_passed_on():
+def test_only_large_data_is_not_passed_on_where_memory_is_short(monkeypatch):
+    async def read(*_):
+        return [Fence(1, 1)]
+
+    monkeypatch.setattr(memory, "spare_bytes", lambda: 0)
     request = messages.ImportRows("main", op_id="slow")
     tensor = pa.ExtensionArray.from_storage(
         pa.fixed_shape_tensor(pa.int8(), [1]), pa.array([[1]], pa.list_(pa.int8(), 1))
@@ -54,7 +61,9 @@ def test_only_large_data_is_not_passed_on():
     repeated = pa.DictionaryArray.from_arrays([0] * 5000, ["a" * 1000])
 
     def is_passed_on(column):
-        return bool(asyncio.run(errands._errand(request, pa.table({"x": column}))))
+        return bool(
+            asyncio.run(errands._errand(SimpleNamespace(read=read), request, pa.table({"x": column}), {}))
+        )
 
     assert is_passed_on(["a"]) and is_passed_on(repeated[:100])
     assert not is_passed_on(["a" * (errands.MOST_BYTES + 1)])

@@ -42,7 +42,7 @@ def listed(store, name):
 def test_a_refusal_after_a_deputy_gave_no_answer_is_not_final(refusal):
     failures = iter([TooSlow(), Unavailable("silent"), refusal("no")])
 
-    async def fail():
+    async def fail(*_):
         raise next(failures)
 
     with pytest.raises(Unavailable, match="may yet land"):

@@ -1,16 +1,22 @@
 """How long one slow process may hold back the other writers of a branch."""
 
 import asyncio
+from functools import partial
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
 from history import History
-from world import simulate
+from world import Process, simulate
 
+from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Commit, Failure, RefOutcome
+from hedgerow.cluster.front.deputy import ON_TRIAL, Deputy
 from hedgerow.engine.landing.notices import RESERVED
+from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
 from hedgerow.errors import HedgerowError, Unavailable, Unreached
 from hedgerow.service import messages
+from hedgerow.service.registry import serve
 
 ROWS = [f"r{number}" for number in range(2000)]
 REQUESTS = {
@@ -70,8 +76,36 @@ def test_it_has_the_recorded_outcome_if_the_deputy_landed_it_and_then_failed(kin
     simulate(0, lambda world: race(world, kind, 1, lambda quick: Failing(Unavailable, after=quick)))
 
 
+@pytest.mark.parametrize("call_seconds", [3, 10])
+def test_without_the_leaders_front_a_wait_does_not_grow_though_no_node_is_quick(call_seconds):
+    """Of the six other nodes only the one that is asked last answers, and it needs more than a short reservation."""
+    me, leader, *_ = nodes = [SimpleNamespace(name=name) for name in range(7)]
+    asked = []
+
+    def send(node, query, *_):
+        asked.append(query)
+        if len(asked) < 6:
+            raise Unavailable("it is down") from ConnectionRefusedError()
+        return int(ON_TRIAL.fullmatch(query)[1])
+
+    async def serve_as_a_front(process, *request):
+        async def by_deputy(needed_seconds):
+            (deputy := Deputy(None, me, lambda: leader, lambda: nodes))._send = send
+            third = await process.world.start()
+            third.before_call = lambda *_: asyncio.sleep(0.3)
+            granted_seconds = await deputy.serve("", *request, needed_seconds)
+            return await briefly(partial(serve, third.engine, None, OWNER, *request), granted_seconds)
+
+        here = partial(serve, process.engine, None, OWNER, *request)
+        return await here_or_by_deputy(here, lambda: bool(process.deputy), by_deputy)
+
+    story = partial(race, kind="remove", call_seconds=call_seconds, deputy=lambda quick: quick)
+    _, longest_wait = simulate(0, story, [(Process, "_serve", serve_as_a_front)])
+    assert len(asked) == 6 and longest_wait <= 4
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a front whose deputies all fail must do the work"
+    strict=True, raises=AssertionError, reason="a front that reaches no other must do the work"
 )
 def test_a_slow_process_with_no_deputy_holds_no_write_for_over_three_seconds():
     _, longest_wait = simulate(0, lambda world: race(world, "remove", 1, lambda _: None))

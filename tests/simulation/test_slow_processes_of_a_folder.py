@@ -22,10 +22,16 @@ from hedgerow.engine.undoing import undo
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
 from hedgerow.service import errands, messages, wire
+from hedgerow.util import memory
 
 REQUESTS = PLANNED | {
     "import": (messages.ImportRows("main", op_id="slow"), pa.table({"id": ["new"], "x": [1]})),
 }
+
+
+@pytest.fixture(autouse=True)
+def enough_memory(monkeypatch):
+    monkeypatch.setattr(memory, "spare_bytes", lambda: 1 << 40)
 
 
 class Race:
@@ -325,7 +331,6 @@ def test_promises_hold_under_random_faults_while_processes_do_each_others_work(c
     assert_no_surprises(caplog)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="large data is not passed on")
 def test_the_wait_does_not_grow_for_a_request_with_large_data_either():
     async def story(world):
         race = await Race.begin(world, "remove", 1)
@@ -341,12 +346,9 @@ COLUMNS = {
         pa.fixed_shape_tensor(pa.int8(), [1]), pa.array([[1]] * 50, pa.list_(pa.int8(), 1))
     ),
 }
-NOT_PASSED_ON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such data is not passed on")
 
 
-@pytest.mark.parametrize(
-    "kind", ["plain", "an extension type", pytest.param("large once decoded", marks=NOT_PASSED_ON)]
-)
+@pytest.mark.parametrize("kind", ["plain", "an extension type", "large once decoded"])
 def test_nor_does_it_for_other_kinds_of_data(kind, monkeypatch):
     data = pa.table({"id": [f"new{number}" for number in range(50)], "y": COLUMNS.get(kind, [1] * 50)})
     monkeypatch.setitem(REQUESTS, "import", (REQUESTS["import"][0], data))
@@ -358,3 +360,26 @@ def test_nor_does_it_for_other_kinds_of_data(kind, monkeypatch):
         assert max(race.waits) <= 4
 
     simulate(0, story, [(errands, "MOST_BYTES", 10_000)])
+
+
+def test_a_stored_errand_is_collected():
+    async def story(world):
+        race = await Race.begin(world, "remove", 1)
+        _, (name, _) = records.decode((await race.until_an_errand_is_posted()).errand)
+        await race.outcome()
+        assert name in world.objects.stored
+        await collect(race.quick[0])
+        assert name not in world.objects.stored
+
+    simulate(0, story, [(errands, "MOST_BYTES", 0)])
+
+
+def test_a_process_with_little_memory_leaves_a_large_errand_to_its_holder():
+    async def story(world):
+        race = await Race.begin(world, "remove", 1)
+        await race.until_an_errand_is_posted()
+        assert isinstance(await race.outcome(), Commit) and not decoded
+
+    decoded = []
+    little = (memory, "spare_bytes", lambda: 100), (wire, "decode_request", lambda *it: decoded.append(it))
+    simulate(0, story, [(errands, "MOST_BYTES", 0), *little])

@@ -190,7 +190,7 @@ class Process:
             return await serve_with_help(self.engine, None, request, data)
         here = partial(serve, self.engine, None, OWNER, request, data)
         return await here_or_by_deputy(
-            here, lambda: bool(self.deputy), lambda: self.deputy._serve(request, data)
+            here, lambda: bool(self.deputy), lambda *_: self.deputy._serve(request, data)
         )
 
     async def call(self, target, method, *args):

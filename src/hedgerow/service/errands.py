@@ -1,8 +1,9 @@
 """Serving a request in a folder, whose processes have no deputy, and so run each other's errands."""
 
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 import pyarrow as pa
@@ -21,9 +22,19 @@ from hedgerow.service import wire
 from hedgerow.service.messages import CreateRef, DeleteBranch, DeleteBranches, Operation, Protect
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
+from hedgerow.storage.objects import Bytes, object_name
+from hedgerow.util import memory
+from hedgerow.util.tasks import offload
 
 MOST_BYTES = 4 << 20
-"""Of an errand's data, both as it goes through the refs and as another process expands it."""
+"""Of the data of an errand that goes through the refs, and that any process may expand."""
+
+
+class _Stored(NamedTuple):
+    """A larger one's request. Nothing publishes the object, so it is swept with its epoch."""
+
+    object: str
+    cost_bytes: int
 
 
 async def serve_with_help(
@@ -41,7 +52,7 @@ async def _serve(
 ) -> tuple[Any, pa.Table | None]:
     if not isinstance(request, Operation):
         return await serve(engine, coordinator, OWNER, request, data)
-    offer = Offer(partial(_errand, request, data), partial(_run, engine, coordinator))
+    offer = Offer(partial(_errand, engine, request, data, {}), partial(_run, engine, coordinator))
     try:
         with engine.errands.offering(request.op_id, offer):
             return await serve(engine, coordinator, OWNER, request, data)
@@ -51,17 +62,40 @@ async def _serve(
         raise
 
 
-async def _errand(request: Operation, data: pa.Table | None) -> bytes:
-    if data is not None and max(data.nbytes, await weigh(data)) > MOST_BYTES:
-        return b""
-    urgent = msgspec.structs.replace(request, is_failover=True)
-    return msgspec.msgpack.encode((type(request).__name__, wire.encode_request(urgent, data)))
+async def _errand(
+    engine: Engine, request: Operation, data: pa.Table | None, stored: dict[int, _Stored]
+) -> bytes:
+    """`stored` remembers, by epoch, where its request lies."""
+    kind, urgent = type(request).__name__, msgspec.structs.replace(request, is_failover=True)
+    if data is None or (size_bytes := max(data.nbytes, await weigh(data))) <= MOST_BYTES:
+        return msgspec.msgpack.encode((kind, wire.encode_request(urgent, data)))
+
+    def encode(epoch: int) -> tuple[str, Bytes]:
+        return object_name(epoch, body := wire.encode_request(urgent, data)), body
+
+    with suppress(Unavailable):
+        if (epoch := (await engine.read([], []))[0].epoch) not in stored:
+            _require_memory(data.nbytes)
+            name, body = await offload(size_bytes, encode, epoch)
+            await engine.objects.put(name, body)
+            stored[epoch] = _Stored(name, request.own_cost.of(size_bytes, len(data))[1])
+        return msgspec.msgpack.encode((kind, stored[epoch]))
+    return b""
+
+
+def _require_memory(size_bytes: int) -> None:
+    """Help only saves time, so it must not endanger the program that gives or asks for it."""
+    if 2 * size_bytes > memory.spare_bytes():
+        raise Unavailable("this process has no memory to spare for an errand")
 
 
 async def _run(engine: Engine, coordinator: Coordinator, errand: bytes, mandate: Mandate) -> None:
     """It lands through a queue of its own, since this process's is waiting for it."""
-    kind, body = msgspec.msgpack.decode(errand, type=tuple[str, bytes])
-    request, data = wire.decode_request(body, REQUESTS[kind])
+    kind, given = msgspec.msgpack.decode(errand, type=tuple[str, bytes | _Stored])
+    if isinstance(given, _Stored):
+        _require_memory(given.cost_bytes)
+    body = await engine.objects.get(given.object) if isinstance(given, _Stored) else given
+    request, data = await offload(len(body), wire.decode_request, body, REQUESTS[kind])
     errands = Errands(mandate)
     committer = LocalCommitter(cast(BoundRefs, engine.refs), engine.commits, engine.recall, errands)
     helper = replace(engine, committer=committer, errands=errands, turns=Turns())

@@ -21,11 +21,11 @@ from hedgerow.api.request import Request
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.uploads import as_part
 from hedgerow.cluster.front import exchanges, server, slow_log, transfers
-from hedgerow.cluster.front.admission import SIZES, Gate, Place
+from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.service import messages, questions, registry, uploads, wire
-from hedgerow.util import room
+from hedgerow.util import memory, room
 from hedgerow.util.tasks import spawn
 
 MIB = 1 << 20
@@ -376,6 +376,36 @@ async def test_one_long_write_keeps_no_other_tokens_large_write_out(lab):
         await until(lambda: lab.started)
         for token in "aab":
             assert (await lab.call(token, write, ROWS))[0] == 200
+
+
+@on_uvloop
+async def test_nor_one_that_is_too_large_for_a_guest(lab, monkeypatch):
+    monkeypatch.setattr(memory, "spare_bytes", lambda: 1 << 40)
+    write = messages.ImportRows("main", op_id="1")
+    large = pa.table({"payload": pa.DictionaryArray.from_arrays([0] * 600, [bytes(MIB)])})
+    async with lab() as lab:
+        for count, token in enumerate(["stuck", "stuck too"], 1):
+            await lab.ask(token, write, large)
+            await until(lambda count=count: len(lab.started) == count)
+        for token in "aab":
+            assert (await lab.call(token, write, large))[0] == 200
+
+
+@pytest.mark.parametrize(("spare_gib", "admitted"), [(7, "a"), (8, "ab"), (12, "abc"), (1000, "abc")])
+@on_uvloop
+async def test_such_writes_wait_for_memory_and_keep_no_smaller_guest_out(monkeypatch, spare_gib, admitted):
+    monkeypatch.setattr(memory, "spare_bytes", lambda: spare_gib << 30)
+    gate = Gate(*SIZES["upload"], GUEST_BYTES["upload"])
+    for _ in range(2):
+        costs = [*((token, 2 << 30) for token in "aabbcde"), ("z", 700 * MIB)]
+        places = [Place(gate, token, gate.weight(cost), cost) for token, cost in costs]
+        waits = [spawn(gate.admit(place)) for place in places]
+        await asyncio.sleep(0)
+        assert "".join(place.token for place in places if place.held) == admitted + "z"
+        for wait in waits:
+            wait.cancel()
+        for place in places:
+            place.leave()
 
 
 @pytest.mark.parametrize("asked", [messages.Get("commit", []), messages.Merge("a", "b", "merge", op_id="1")])

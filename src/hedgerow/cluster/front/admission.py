@@ -8,9 +8,11 @@ import asyncio
 from collections import deque
 from typing import Literal, TypeAlias
 
-from hedgerow.api.costs import RequestClass
+from hedgerow.api.costs import COPIES, DATA_BYTES, RequestClass
+from hedgerow.util import memory
 
-_Room: TypeAlias = Literal["usual", "spare", "guest"]
+_Room: TypeAlias = Literal["usual", "spare", "guest", "large guest"]
+AT_FULL_COST: tuple[_Room, ...] = "guest", "large guest"
 
 _MIB = 1 << 20
 SIZES: dict[RequestClass, tuple[int, int]] = {
@@ -26,6 +28,8 @@ SIZES: dict[RequestClass, tuple[int, int]] = {
 """How many requests of each class a front works on at once, and the memory that they may take."""
 GUEST_BYTES: dict[RequestClass, int] = {"upload": 768 * _MIB}
 """Few large writes fit the spare room. So a token that holds nothing may bring one as a *guest*, at its full cost."""
+_LARGE_GUEST_BYTES = COPIES * DATA_BYTES
+"""For those that could never fit that. They come in only while the machine has twice the memory that all may need."""
 
 
 class Gate:
@@ -36,10 +40,15 @@ class Gate:
         self._least = capacity_bytes // seats
         self._most = capacity_bytes * 3 // 4
         """However large a request is, it leaves some room to the others."""
-        self._free = capacity_bytes
-        self._spare = capacity_bytes // 4
-        """What is left of the room beyond the capacity. Those in it delay nobody who waits for the rest."""
-        self._for_guests = guest_bytes
+        self._guest_bytes = guest_bytes
+        self._left: dict[_Room, int] = {
+            "usual": capacity_bytes,
+            "spare": capacity_bytes // 4,
+            "guest": guest_bytes,
+            "large guest": _LARGE_GUEST_BYTES,
+        }
+        """Those in the rooms beyond the capacity delay nobody who waits for the usual one."""
+        self._costs_bytes = 0
         self._held: dict[str, int] = {}
         self._waiting: dict[str, deque[tuple[Place, asyncio.Future[None]]]] = {}
 
@@ -51,7 +60,7 @@ class Gate:
         return self._least if size_bytes < self._least else min(size_bytes, self._most)
 
     def admit_now(self, place: "Place") -> bool:
-        if self._waiting or place.weight > self._free:
+        if self._waiting or place.weight > self._left["usual"]:
             return False
         place.room = "usual"
         self.charge(place, place.weight)
@@ -66,13 +75,9 @@ class Gate:
         await turn
 
     def charge(self, place: "Place", held: int) -> None:
+        self._costs_bytes += (bool(held) - bool(place.held)) * place.cost_bytes
         change, place.held = held - place.held, held
-        if place.room == "guest":
-            self._for_guests -= change
-        elif place.room == "spare":
-            self._spare -= change
-        else:
-            self._free -= change
+        self._left[place.room] -= change
         if total := self._held.pop(place.token, 0) + change:
             self._held[place.token] = total
 
@@ -81,17 +86,20 @@ class Gate:
             if not self._admit_first(min(self._waiting, key=lambda each: self._held.get(each, 0)), "usual"):
                 break
         for token in list(self._waiting):
-            while token in self._waiting and self._admit_first(token, "spare"):
-                pass
-            while self._for_guests and token in self._waiting and self._admit_first(token, "guest"):
-                pass
+            for room in "spare", *(AT_FULL_COST if self._guest_bytes else ()):
+                while token in self._waiting and self._admit_first(token, room):
+                    pass
 
     def _fits(self, place: "Place", room: _Room) -> bool:
         """A token gets no more of the spare room than it leaves to others."""
-        held = self._held.get(place.token, 0)
-        if room == "guest":
-            return not held and place.cost_bytes <= self._for_guests
-        return place.weight <= (self._spare - held if room == "spare" else self._free)
+        held, left, cost = self._held.get(place.token, 0), self._left[room], place.cost_bytes
+        if room not in AT_FULL_COST:
+            return place.weight <= left - held * (room == "spare")
+        if held or cost > left:
+            return False
+        return room == "guest" or (
+            cost > self._guest_bytes and 2 * (self._costs_bytes + cost) <= memory.spare_bytes()
+        )
 
     def _admit_first(self, token: str, room: _Room) -> bool:
         """Whether its first has left the queue."""
@@ -100,7 +108,7 @@ class Gate:
             if not self._fits(place, room):
                 return False
             place.room = room
-            self.charge(place, place.cost_bytes if room == "guest" else place.weight)
+            self.charge(place, place.cost_bytes if room in AT_FULL_COST else place.weight)
             turn.set_result(None)
         queue.popleft()
         del self._waiting[token]

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import re
 from collections.abc import Callable
 from contextlib import closing, suppress
 from http import HTTPStatus
@@ -21,9 +22,12 @@ from hedgerow.util.threads import Pool
 HANDED_OVER = "handed-over"
 """The query of a request that was sent on. Its sender holds a place at a gate, and fronts may disagree on the leader.
 So it has gates of its own and is never sent on again, and no fronts can wait for each other in a circle."""
-ON_TRIAL = "on-trial"
-"""The same, for another node if the leader's fails. It gives up where it would need a long reservation."""
+ON_TRIAL = re.compile(r"on-trial=([0-9]{1,9})")
+"""The same, for another node if the leader's fails. It gives up where it would need a reservation of more seconds."""
 _TRIALS = 2
+"""Of nodes that answer."""
+_TRIAL_SHARE = 1 / 4
+"""Of the reservation that the sender would need. So it does the work only if it is not far slower than the others."""
 _AT_ONCE = 4
 """In an overload every front is slow, and the leader's node must not get all their work."""
 
@@ -43,23 +47,27 @@ class Deputy:
         return leader is None or leader.name != self._me.name
 
     async def serve(
-        self, token: str, request: Request[Any], data: pa.Table | None
+        self, token: str, request: Request[Any], data: pa.Table | None, needed_seconds: float
     ) -> tuple[Any, pa.Table | None]:
         return await asyncio.get_running_loop().run_in_executor(
-            self._threads, self._hand_over, token, request, data
+            self._threads, self._hand_over, token, request, data, needed_seconds
         )
 
     def _hand_over(
-        self, token: str, request: Request[Any], data: pa.Table | None
+        self, token: str, request: Request[Any], data: pa.Table | None, needed_seconds: float
     ) -> tuple[Any, pa.Table | None]:
         if (leader := self._leader()) is None or leader.name == self._me.name:
             raise Unavailable("no other node is known to lead the refs")
         with suppress(Unavailable):
             return self._send(leader, HANDED_OVER, token, request, data)
         others = [node for node in self._nodes() if node not in (leader, self._me)]
-        for node in random.sample(others, min(_TRIALS, len(others))):
-            with suppress(Unavailable):
-                return self._send(node, ON_TRIAL, token, request, data)
+        trials, query = _TRIALS, f"on-trial={int(_TRIAL_SHARE * needed_seconds)}"
+        for node in random.sample(others, len(others)):
+            try:
+                return self._send(node, query, token, request, data)
+            except Unavailable as error:
+                if not (trials := trials - (not isinstance(error.__cause__, OSError))):
+                    break
         raise Unavailable("no other node could serve the request")
 
     def _send(
@@ -73,7 +81,7 @@ class Deputy:
             with closing(Connection(address, tls, wire.LONGEST_SILENCE_SECONDS)) as connection:
                 status, answer = connection.post(path, token, wire.encode_request(request, data), math.inf)
         except OSError as error:
-            raise Unavailable(f"{node.name}: {error}") from None
+            raise Unavailable(f"{node.name}: {error}") from error
         if status != HTTPStatus.OK:
             raise wire.decode(answer, Failure)[0].exception()
         return wire.decode(answer, request.answer)

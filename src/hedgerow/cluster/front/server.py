@@ -23,7 +23,7 @@ from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.front import appetite
 from hedgerow.cluster.front.access import Tokens
-from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
+from hedgerow.cluster.front.admission import AT_FULL_COST, GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
@@ -305,8 +305,8 @@ class Front:
             await pace.give_way()
         with pace if request_class in _QUICK else nullcontext(), self._appetite(http, visit, request_class):
             here = partial(serve, self._ready(), self._coordinator, caller, request, data)
-            if http.head.query == ON_TRIAL:
-                answer, table = await briefly(here)
+            if http.head.query and (trial := ON_TRIAL.fullmatch(http.head.query)):
+                answer, table = await briefly(here, int(trial[1]))
             else:
                 answer, table = await here_or_by_deputy(
                     here,
@@ -320,7 +320,8 @@ class Front:
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
 
     def _gates_for(self, http: Exchange) -> dict[str, Gate]:
-        return self._handed_over_gates if http.head.query in (HANDED_OVER, ON_TRIAL) else self._gates
+        is_handed_over = (query := http.head.query) and (query == HANDED_OVER or ON_TRIAL.fullmatch(query))
+        return self._handed_over_gates if is_handed_over else self._gates
 
     def _appetite(
         self, http: Exchange, visit: Visit, request_class: RequestClass
@@ -343,7 +344,7 @@ class Front:
         """A request that was admitted to be read is admitted again, if it then proves to need more."""
         gate, former = self._gates_for(http)[request_class], visit.place
         weight = gate.weight(cost_bytes)
-        needed = cost_bytes if former and former.room == "guest" else weight
+        needed = cost_bytes if former and former.room in AT_FULL_COST else weight
         if former and former.gate is gate and needed <= 2 * former.held:
             former.keep(needed)
             place = former

@@ -230,7 +230,7 @@ async def _attempts(
                         return await attempt.settle(Failure.of(refusal))
             except Stale:
                 if allowance.is_spent:
-                    raise TooSlow from None
+                    raise TooSlow(allowance.wanted_seconds) from None
                 await engine.errands.before_retry(engine.refs)
             except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
                 if not reign or await engine.refs.commit(reign_guard(reign), {}):
