@@ -8,4 +8,6 @@
 
 **Cause.** `_literal` in `filters/text.py` now reads such a number as a decimal, so the request has another fingerprint.
 
-**Open.** [The script](scripts/op_id_of_a_subset_with_a_long_number_no_longer_replays.py) shows it.
+**Fix.** The client asks once more with the numbers rounded, and takes that subset only if it has just the rows that the exact filter passes.
+
+**Test.** `test_a_subset_whose_number_was_rounded_replays_if_it_has_the_same_rows`, in `tests/behaviour/test_op_ids_and_types.py`. [The script](scripts/op_id_of_a_subset_with_a_long_number_no_longer_replays.py) first showed it.

@@ -9,6 +9,7 @@ from numbers import Real
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
+import msgspec
 import pyarrow as pa
 
 from hedgerow.api import limits
@@ -24,7 +25,7 @@ from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.tables import as_table, id_table, in_order
 from hedgerow.enrich.protocol import ListRuns, RunInfo
-from hedgerow.errors import HedgerowError, InvalidInput, NotFound
+from hedgerow.errors import HedgerowError, InvalidInput, NotFound, OpIdReused
 from hedgerow.filters import Where, parse
 from hedgerow.service import messages
 from hedgerow.util.paths import absolute
@@ -209,10 +210,22 @@ class Store:
         """Give a commit a name that never moves and is never reused, or with `where`, the rows of it that pass."""
         limits.check_name("the source", source)
         encoded = b"" if where is None else parse(where).encode()
-        pinned = self.session.operate(
-            messages.CreateRef("pin", name, source, where=encoded, **signed(op_id, message))
-        )
-        return Snapshot(self.session, pinned.head)
+        request = messages.CreateRef("pin", name, source, where=encoded, **signed(op_id, message))
+        try:
+            return Snapshot(self.session, self.session.operate(request).head)
+        except OpIdReused:
+            if isinstance(where, str) and (pinned := self._replay_rounded(request, where)) is not None:
+                return pinned
+            raise
+
+    def _replay_rounded(self, request: messages.CreateRef, where: str) -> Snapshot | None:
+        """The subset that an earlier release made under this op id, if its rounding chose no other rows."""
+        from hedgerow.filters.text import rounded  # Few clients need it.
+
+        request = msgspec.structs.replace(request, where=parse(rounded(where)).encode())
+        pinned = Snapshot(self.session, self.session.operate(request).head)
+        source = Snapshot(self.session, next(self.log(pinned.id)).parents[0])
+        return pinned if pinned.count() == pinned.count(where=where) == source.count(where=where) else None
 
     def snapshot(self, ref: str, at: datetime | None = None) -> Snapshot:
         """The content of a branch, pin or commit, as of now, or as it was `at` some time."""

@@ -62,6 +62,11 @@ def parse_where(text: str) -> pc.Expression:
         ) from None
 
 
+def rounded(text: str) -> str:
+    """With each fraction as the float that releases before 0.8.0 took it for."""
+    return ast.unparse(_parse(text.strip()))
+
+
 def _parse(text: str) -> ast.expr:
     """With names and numbers as they are written. Python's parser normalises the ones, and rounds the others."""
     tree, lines = ast.parse(text, mode="eval").body, text.encode().splitlines()
