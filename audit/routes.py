@@ -18,15 +18,29 @@ class Routes:
             return set()
         return withdrawals(cell) - withdrawals(self._cell(parents[0]))
 
+    def _comes_from(self, commit: str, branch: str) -> bool:
+        history = self._history
+        behind = (history[each].parents[0] for each in history.first_parents(commit))
+        return any(history[each].branch == branch for each in (commit, *behind))
+
+    def _is_settled(self, head: str, then: Cell) -> bool:
+        """Whether the id was since withdrawn by a merge, or else withdrawn and restored."""
+        later = withdrawals(cell := self._cell(head)) - then.cuts
+        if not later or value(cell) is not None:
+            return bool(later)
+        return any(
+            (later & self._cell(each).cuts).difference(*(self._cell(parent).cuts for parent in parents))
+            for each in self._history.ancestors(head)
+            if len(parents := self._history[each].parents) == 2
+        )
+
     def held_apart(self, head: str, merge: str, searched: str) -> set[Cut]:
         history, found = self._history, set[Cut]()
         if not (brought := self._brought(merge)):
             return found
         _, source = history[merge].parents
         merged = history[source].branch
-        is_down = any(
-            history[history[each].parents[0]].branch == merged for each in history.first_parents(merge)
-        )
+        is_down = self._comes_from(history[merge].parents[0], merged)
         met, todo = history.line(merge) | history.line(searched) | (set() if is_down else {source}), [head]
         while todo:
             if (commit := todo.pop()) not in met and (cuts := brought & self._cell(commit).cuts):
@@ -41,11 +55,13 @@ class Routes:
         for revert in history[other].had.keys() - history[side].had.keys() if is_withdrawn(cell) else ():
             then = self._cell(revert)
             ended = withdrawals(cell) & (then.taken_back if value(then) is None else then.cuts)
-            if then == self._cell(history[revert].parents[0]) or withdrawals(self._cell(other)) - then.cuts:
+            if then == self._cell(history[revert].parents[0]) or not ended or self._is_settled(other, then):
                 continue
             for merge, by in history[other].had[revert].merges.items():
                 if by == revert and (held := ended & self._brought(merge)):
-                    through = {merge} if is_source else {merge, history[merge].parents[1]}
+                    merged = history[merge].parents[1]
+                    yields = not is_source and self._comes_from(merged, history[merge].branch)
+                    through = {merge, merged} if yields else {merge}
                     if through.isdisjoint(history.ancestors(side)) or held & self.held_apart(
                         side, merge, revert
                     ):

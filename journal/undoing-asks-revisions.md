@@ -28,7 +28,7 @@ That left the revert of a fork's merge, which brings back what the fork's parent
 | Mark the revert's put as provisional | A merge skips segments that it has seen, and the trunk's own forks must yield. |
 
 So the revert succeeds, unless the branch has the withdrawal by a second route. A later merge with a side that has it by another route *renews* it: that side gets a new withdrawal with no content, and the usual rule refuses.
-If `prefer` keeps the row, that withdrawal stays in the cell and marks the matter as settled. The merged branch yields for its own removals, unless it is a trunk that was merged down.
+If `prefer` keeps the row, that withdrawal stays in the cell and marks the matter as settled. The merged branch yields, [if it is a fork of the one that merged it](bugs/reverted_merge_down_ends_a_withdrawal_unless_forked.md).
 
 ## How it was checked
 

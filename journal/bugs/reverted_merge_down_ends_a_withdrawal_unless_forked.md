@@ -11,6 +11,6 @@ A fork can do it too: revert the merge down, revert that revert, merge up, rever
 
 **The cause.** `routes.held_apart` knows a merge down only by `lineage.comes_from`. Otherwise it starts with the merged commit as visited, so `main` yields even for a withdrawal that another branch made.
 
-**Open.**
+**Fix.** The merged branch yields only if it is a fork of the one that merged it. Between unrelated branches nothing tells up from down, so that is refused. The fork's way worked because any later withdrawal counted as the renewal. Now only one that a merge made does, or one that was restored.
 
-**Script.** `scripts/reverted_merge_down_ends_a_withdrawal_unless_forked.py`.
+**Test.** `tests/behaviour/test_anothers_withdrawal.py`. [The script](scripts/reverted_merge_down_ends_a_withdrawal_unless_forked.py) first showed it.

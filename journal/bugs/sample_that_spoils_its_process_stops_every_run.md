@@ -9,6 +9,6 @@ Each rerun stops at the same place and adds none. The error blames 48 samples, o
 
 **The cause.** The worker fails on an earlier success too, and so takes `fn` for broken, as the guide says. But the command then ends, where it would replace a dead worker. Nothing marks the batch, so the next run begins with it.
 
-**Open.**
+**Fix.** Under the command, a worker whose `fn` fails on a sample tries one on which it had worked. If that fails too, it exits, so the sample is isolated as a deadly one is. That costs a call for each failure. `Store.enrich` cannot start a new process, and a sample in the very first batch of a key still stops the run.
 
-**Script.** `scripts/sample_that_spoils_its_process_stops_every_run.py`.
+**Test.** `test_the_command_isolates_a_sample_that_spoils_its_worker`, in `tests/enrich/test_enrich_processes.py`. [The script](scripts/sample_that_spoils_its_process_stops_every_run.py) first showed it.

@@ -79,12 +79,33 @@ def test_so_does_the_branch_whose_own_merge_was_reverted(store, n, fork):
     assert ids(store, store.merge(n.main, n.team).id) == "abc"
 
 
-def test_a_job_that_reverts_its_merge_of_the_trunk_does_not_end_its_withdrawals(store, n, main, fork):
-    fork(n.job)
+@pytest.mark.parametrize("start", ["fork", "empty"])
+def test_a_job_that_reverts_its_merge_of_the_trunk_does_not_end_its_withdrawals(store, n, main, fork, start):
+    store.merge(n.main, fork(n.job, n.main if start == "fork" else None).name)
     main.remove(["a"])
     store.revert(store.merge(n.main, n.job).id, n.job)
     with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
         store.merge(n.job, n.main)
+
+
+def test_nor_does_the_revert_of_a_siblings_merge(store, n, fork):
+    store.merge(fork(n.consent).remove(["a"]).id, fork(n.team).name)
+    store.revert(store.merge(n.team, fork(n.job).name).id, n.job)
+    with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
+        store.merge(n.job, n.team)
+
+
+@pytest.mark.parametrize("how", ["revert", "remove"])
+@pytest.mark.parametrize(("source", "into"), [("consent", "main"), ("main", "consent")])
+def test_a_later_removal_is_no_stand_in_for_the_parents_withdrawal(store, n, main, bad, how, source, into):
+    undone = store.revert(bad.id, n.main)
+    later = store.revert(undone.id, n.main) if how == "revert" else main.remove(["a"])
+    store.merge(n[source], n[into])
+    with pytest.raises(Conflict, match="'a' was withdrawn since"):
+        store.revert(later.id, n[into])
+    store.create_branch(n.back, n[into]).import_rows({"id": ["a"]}, restore=True)
+    store.merge(n[source], n[into])  # A repeat renews nothing.
+    assert "a" in ids(store, store.merge(n.back, n[into]).id)
 
 
 @pytest.mark.parametrize("is_merged_first", [False, True])

@@ -131,6 +131,12 @@ def dies_on_seven(rows):
     return double(rows)
 
 
+def is_spoiled_by_seven(rows, seen=set()):  # noqa: B006
+    seen.update(rows["x"].to_pylist())
+    assert 7 not in seen
+    return double(rows)
+
+
 def dies_below_five(rows):
     if min(rows["x"].to_pylist()) < 5:
         os.kill(os.getpid(), signal.SIGKILL)

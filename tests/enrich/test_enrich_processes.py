@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 
 import pytest
-from enrich_rig import assert_doubled, calls, double, environment, ids, load, note, until, worker
+from enrich_rig import assert_doubled, calls, double, environment, ids, load, missing, note, until, worker
 
 
 @pytest.fixture
@@ -142,3 +142,9 @@ def test_a_commit_counts_just_if_it_landed_though_its_worker_died(store, n, comm
     done = command(*enrich(n.main, "dies_around_its_commits", "--batch-size", "10"))
     assert done.stdout == "Enriched 30 samples. Nothing is missing.\n", done.stderr
     assert done.stderr.count("A worker died") == 2
+
+
+def test_the_command_isolates_a_sample_that_spoils_its_worker(store, n, command):
+    load(store, n.main, 60)
+    done = command(*enrich(n.main, "is_spoiled_by_seven", "--batch-size", "4"))
+    assert missing(store, n.main) == ids(1, 7), done.stderr

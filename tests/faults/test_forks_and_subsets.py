@@ -83,6 +83,29 @@ def test_random_histories(knot, tmp_path, seed):
     assert Checker(events(tmp_path)).run() == []
 
 
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_KNOTS", 12)) // 3))
+def test_random_histories_of_reverted_withdrawals(knot, tmp_path, seed):
+    random.seed(seed)
+    knot.merge(knot.fork(knot.branches[0]), knot.fork(None))
+    for _ in range(STEPS):
+        ref, source = random.sample(knot.branches, 2)
+        made = [commit for made_on, commit in knot.commits if made_on == ref]
+        match random.randrange(6):
+            case 0:
+                knot.do(do="import", ref=ref, blocks=[0], row=FIRST, replace=True, restore=True)
+            case 1 | 2:
+                knot.do(do="remove", ref=source, blocks=[0])
+                if random.random() < 0.3:
+                    knot.add(source := knot.fork(source), knot.sent, 0)
+                if merge := knot.merge(source, ref).get("id"):
+                    knot.do(do="revert", ref=ref, commit=merge)
+            case 3 if made:
+                knot.do(do="revert", ref=ref, commit=random.choice(made[-2:]))
+            case _ if "error" in knot.merge(source, ref):
+                knot.merge(source, ref, random.choice(["into", "source"]))
+    assert Checker(events(tmp_path)).run() == []
+
+
 def test_a_subset_without_the_reverted_work_is_let_in(knot, tmp_path):
     trunk = knot.branches[0]
     work = knot.add(job := knot.fork(trunk), 1, 1)

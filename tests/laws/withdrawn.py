@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from plain_routes import reached_apart
+from plain_routes import is_of_a_fork, reached_apart
 from reverted_merges import lineage, undone_by
 
 
@@ -105,11 +105,14 @@ def renewed(merge, side, other, place):
     known, certainties = lineage(side), []
     for revert in lineage(other) - known if may_be_withdrawn(side, place) else ():
         later = standing(other, place) - revert.withdrawals
+        later = {each for each in later if place in other.state.cells or len(each.maker.parents) == 2}
         for undone in (
             undone_by(revert) if revert.undone and revises(revert, place) and not any_sure(later) else ()
         ):
             ended = standing(side, place) & brought(undone, place)
-            if undone in known or (undone.parents[1] in known and side is merge.parents[0]):
+            if undone in known or (
+                undone.parents[1] in known and side is merge.parents[0] and is_of_a_fork(undone)
+            ):
                 ended &= held_apart(side, undone, place, revert)
             if ended := ended & (revert.withdrawals if place in revert.state.cells else revert.taken_back):
                 certainties.append(any_sure(ended) and not later)

@@ -2,6 +2,8 @@
 
 import asyncio
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -59,3 +61,26 @@ def test_so_does_one_that_moves_the_refs_to_a_generation(tmp_path, monkeypatch):
             commit_as_030(old, "after a write")
     assert [key for key, _ in asyncio.run(refs.scan("", "~", 9))] == ["before", "new"]
     refs.disconnect()
+
+
+OLD_PROCESS = """
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], isolation_level=None)
+db.executescript(sys.argv[2])
+input("ready\\n")
+db.execute("UPDATE clock SET revision = revision + 1")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads no page again that it has cached")
+def test_so_does_one_on_another_host_which_shares_no_memory_with_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
+    command = [sys.executable, "-c", OLD_PROCESS, tmp_path / "refs.sqlite", SCHEMA]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
+        old.stdout.readline()
+        (tmp_path / "refs.sqlite-shm").unlink()
+        refs = SqliteRefs(tmp_path / "refs.sqlite")
+        asyncio.run(refs.commit({}, {"new": b""}))
+        refs.disconnect()
+        old.communicate(b"\n")
+    assert old.returncode

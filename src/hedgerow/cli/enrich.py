@@ -43,6 +43,8 @@ from hedgerow.util.giving_up import give_up_everything
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
 """How many workers may die, with no sign in between that `fn` works, before the command gives up."""
 _DEATHS_UNTIL_DOUBTED = 10
+_SPOILED = 70
+"""The status of a worker in which `fn` has stopped working, as after an assert on a GPU."""
 _EXIT_SECONDS = 5
 """How long a worker that has reported may take to exit."""
 _POLL_SECONDS = 0.02
@@ -194,9 +196,8 @@ class _Crew:
                         bar.write(f"A worker died with status {status}; starting another.", sys.stderr)
                         rank, last = self._lives.pop(pipe)
                         self._doubt_last_commit(rank)
-                        self._start(
-                            rank, Life(succeeds=last.name, is_doubted=deaths >= _DEATHS_UNTIL_DOUBTED)
-                        )
+                        is_doubted = deaths >= _DEATHS_UNTIL_DOUBTED or status == _SPOILED
+                        self._start(rank, Life(succeeds=last.name, is_doubted=is_doubted))
         except (KeyboardInterrupt, Unavailable):
             self._wanting.close()
             raise
@@ -279,6 +280,7 @@ def _work(
                 fn=_load(fn),
                 progress=progress,
                 on_commit=on_commit,
+                on_spoiled=_die,
                 life=life,
                 on_proof=partial(progress, 0, 0, 1),
             )
@@ -290,6 +292,13 @@ def _work(
     except BaseException:
         pipe.send(None)  # What `fn` has left may keep this process from exiting.
         raise
+
+
+def _die(error: BaseException) -> None:
+    """With no farewell, so that the store isolates the sample as it does a deadly one."""
+    print_exception(error)
+    sys.stderr.flush()
+    os._exit(_SPOILED)
 
 
 def _give_up_with(wanted: Connection) -> None:

@@ -46,6 +46,7 @@ class Computer:
         keys: Sequence[str],
         managed: Callable[[], list[pa.Table]],
         earlier_stops: Sequence[str],
+        on_spoiled: Callable[[BaseException], object] | None = None,
     ) -> None:
         """`managed` finds samples that have their keys from earlier. With none, a broken `fn` looks
         like a stretch of bad samples. A first run then stops, and one with that among its `earlier_stops` goes on.
@@ -63,6 +64,7 @@ class Computer:
         self._keys = keys
         self._managed = managed
         self._earlier_stops = earlier_stops
+        self._on_spoiled = on_spoiled
         self._patience = MAX_FAILURES_IN_A_ROW
         self._known_good: pa.Table | None = None
         self._crossings = 0
@@ -122,6 +124,8 @@ class Computer:
                 raise
             self.last_error = error
             if len(given) == 1:
+                if self._on_spoiled and self._known_good is not None and not self.works_on_a_success():
+                    self._on_spoiled(error)
                 reason = f"{type(error).__name__}: {error}"[:_REASON_CHARACTERS]
                 reason = reason.encode(errors="backslashreplace").decode()
                 out.failed[positions[0]] = self.streak[given["id"][0].as_py()] = reason

@@ -45,6 +45,8 @@ class Order:
     """It is told how many more samples there are of each kind."""
     on_commit: Callable[[str], object] = lambda op_id: None
     """It is told of each commit before that is sent."""
+    on_spoiled: Callable[[BaseException], object] | None = None
+    """It ends the process, once an error has left `fn` failing on a sample on which it had worked here."""
     life: Life = field(default_factory=Life)
     on_proof: Callable[[], object] = lambda: None
     """It is called if a doubted worker's `fn` works on an earlier success."""

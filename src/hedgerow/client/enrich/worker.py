@@ -117,6 +117,7 @@ class _Worker:
             job.keys,
             self._managed,
             self._session.call(protocol.GetStops(job)),
+            order.on_spoiled,
         )
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0

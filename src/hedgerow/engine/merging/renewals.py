@@ -7,14 +7,14 @@ That revert spoke for the branch that was merged, and not for whoever has the wi
 import numpy as np
 
 from hedgerow.engine.cells import withdrawals
-from hedgerow.engine.drafting.cell_sets import RowCells, ask, ask_times
+from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import descent, routes
+from hedgerow.engine.history import descent, lineage, routes
 from hedgerow.engine.notes import known_reverts
 from hedgerow.engine.notes.known_reverts import Revert, Undone
 from hedgerow.engine.rules import questions
-from hedgerow.format.claims import Claims, joined
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, joined
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
@@ -50,6 +50,7 @@ async def _ended(
     apart = None
     if await descent.descends(engine, side_id, undone.merge) or (
         side_id != draft.source_id
+        and await lineage.comes_from(engine, undone.merge.parents[1], undone.merge.line)
         and await descent.descends(engine, side_id, await engine.commits.get(undone.merge.parents[1]))
     ):
         times = set((await engine.times.of(had)).tolist())
@@ -60,11 +61,20 @@ async def _ended(
         ended = await ask_times(
             cells, questions.withdrawals_ended, side, revert.version, np.arange(segment.size)
         )
-        at = await ask(
-            cells, questions.has_no_later_withdrawal, other, revert.version, joined(ended.values())
-        )
+        at = await _unsettled(draft, cells, other, revert, joined(ended.values()))
         brought = await ask_times(cells, questions.withdrawals_beyond, undone.after, undone.before, at)
         times = ended.keys() & brought.keys() & (apart or ended.keys())
         if len(at := joined(np.intersect1d(ended[time], brought[time]) for time in times)):
             found.append(cells.claims.take(at))
     return found
+
+
+async def _unsettled(draft: Draft, cells: RowCells, other: Version, revert: Revert, at: I64) -> I64:
+    """Less those that a merge has renewed since the revert, or that were withdrawn again and restored."""
+    later = await ask_times(cells, questions.later_withdrawals, other, revert.version, at)
+    if not (times := sorted(filter(None, later))):
+        return at
+    makers = await descent.writers_of(draft.attempt, np.array(times) << POSITION_BITS)
+    renewed = (later[time] for time, maker in zip(times, makers, strict=True) if len(maker.parents) > 1)
+    again = joined(later.values())
+    return np.setdiff1d(at, joined([*renewed, again[await cells.find(other, again) != 0]]))

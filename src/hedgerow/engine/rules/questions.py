@@ -67,5 +67,5 @@ def withdrawals_ended(one: Cell, other: Cell, _: Namer) -> list[int]:
     return sorted(one.removals[name].time for name in names if other.content or name in other.past)
 
 
-def has_no_later_withdrawal(now: Cell, then: Cell, _: Namer) -> bool:
-    return now.withdrawals() <= then.removals.keys()
+def later_withdrawals(now: Cell, then: Cell, _: Namer) -> list[int]:
+    return sorted(now.removals[name].time for name in now.withdrawals() - then.removals.keys())
