@@ -93,7 +93,7 @@ def test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns():
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
     def stale(op_id, *segments):
         plan = Plan(Change(shadows=list(segments)), Premises(dict.fromkeys(segments, 0)), Counts())
-        return SimpleNamespace(op_id=op_id, plan=plan, reserve_seconds=100)
+        return SimpleNamespace(op_id=op_id, plan=plan, reserve_seconds=100, rests_on_history=False)
 
     async def main():
         reservations = Reservations(None, asyncio.Event())
@@ -147,7 +147,7 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
 
         async def overtaken(proposal):
             await history.merge("first", "main")
-            assert await land(replace(proposal, reserve_seconds=100)) is None
+            assert await land(replace(proposal, reserve_seconds=100, rests_on_history=False)) is None
             was_stale.set()
             await asyncio.sleep(3 if fate == "it gives up" else 20)
             raise Unavailable("it gave up")
