@@ -83,7 +83,7 @@ def test_random_histories(knot, tmp_path, seed):
     assert Checker(events(tmp_path)).run() == []
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_KNOTS", 12)) // 3))
+@pytest.mark.parametrize("seed", range(42, 42 + int(os.environ.get("HEDGEROW_KNOTS", 12)) // 3))
 def test_random_histories_of_reverted_withdrawals(knot, tmp_path, seed):
     random.seed(seed)
     knot.merge(knot.fork(knot.branches[0]), knot.fork(None))

@@ -45,7 +45,10 @@ async def count(
         if not await each.spares(engine, work)
         and not await repeats.was_counted(draft, work_id, work, each.commit.op_id)
     ]
-    for op_id in await _Search(draft, source_id, source, policy, reverts).count() if reverts else ():
+    counted = await _Search(draft, source_id, source, policy, reverts).count() if reverts else []
+    if policy == "into" and draft.written:  # A repeat would lay what this overrules to those merges.
+        counted += [each.commit.op_id for each in reverts if any(undone.overlays for undone in each.undone)]
+    for op_id in dict.fromkeys(counted):
         await repeats.note_counted(draft, work_id, work, op_id)
 
 
