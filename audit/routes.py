@@ -18,7 +18,7 @@ class Routes:
             return set()
         return withdrawals(cell) - withdrawals(self._cell(parents[0]))
 
-    def _comes_from(self, commit: str, branch: str) -> bool:
+    def _comes_from(self, commit: str, branch: str | None) -> bool:
         history = self._history
         behind = (history[each].parents[0] for each in history.first_parents(commit))
         return any(history[each].branch == branch for each in (commit, *behind))
