@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec import msgpack, structs
@@ -14,7 +14,7 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.holder import Holder
-from hedgerow.cluster.replicas.messages import PUT, READ, Listed, N, NodeStatus
+from hedgerow.cluster.replicas.messages import PUT, READ, Deletion, Listed, N, NodeStatus
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.fetching import is_full
 from hedgerow.cluster.replicas.repair.handlers import repair_handlers
@@ -54,8 +54,10 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         is_whole = disk.is_whole()
         return Listed(await listing, is_whole, newest_layout())
 
-    async def delete(names: list[str]) -> int:
-        await disk.delete(names)
+    async def delete(remove: Callable[[list[str]], Awaitable[None]], deletion: Deletion) -> int:
+        if deletion.voters_term < live.map.voters_term:
+            raise Unavailable("the journal's voters have changed since that deletion was decided")
+        await remove(deletion.names)
         return newest_layout()
 
     def judge_losses(verdicts: dict[str, Verdict]) -> None:
@@ -84,10 +86,10 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         **messages.STATUS.served_by(status),
         **messages.EPOCHS.served_by(lambda _: listed(disk.objects.epochs())),
         **messages.NAMES.served_by(lambda epoch: listed(disk.objects.names(epoch))),
-        **messages.DELETE.served_by(delete),
+        **messages.DELETE.served_by(partial(delete, disk.delete)),
         **messages.MARKS.served_by(lambda _: listed(disk.objects.marks())),
         **messages.PUT_MARK.served_by(disk.objects.put_mark),
-        **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
+        **messages.DELETE_MARKS.served_by(partial(delete, disk.objects.delete_marks)),
         **messages.REPORT.served_by(partial(holder.report, verifies=True)),
         **messages.SKIM.served_by(partial(holder.report, verifies=False)),
         **messages.LOSSES.served_by(lambda _: asyncio.to_thread(disk.losses.names)),

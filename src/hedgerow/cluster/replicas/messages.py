@@ -145,6 +145,12 @@ class Listed(msgspec.Struct, Generic[N]):
     """That of the newest layout that it knew of afterwards."""
 
 
+class Deletion(NamedTuple):
+    voters_term: int
+    """Of the map of the refs that decided it. Past voters may have started a stale store, whose garbage is not ours."""
+    names: list[str]
+
+
 class Cursor(NamedTuple):
     feed_id: bytes = b""
     position: int = 0
@@ -220,11 +226,11 @@ FETCH = Method[list[str], list[bytes | None]]("blobs", "fetch")
 STATUS = Method[None, NodeStatus]("blobs", "status")
 EPOCHS = Method[None, Listed[int]]("blobs", "epochs")
 NAMES = Method[int, Listed[str]]("blobs", "names")
-DELETE = Method[list[str], int]("blobs", "delete")
+DELETE = Method[Deletion, int]("blobs", "delete")
 """It answers as `Listed.since`."""
 MARKS = Method[None, Listed[str]]("blobs", "marks")
 PUT_MARK = Method[str, None]("blobs", "put_mark")
-DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
+DELETE_MARKS = Method[Deletion, int]("blobs", "delete_marks")
 REPORT = Method[list[str], Reports]("blobs", "report")
 SKIM = Method[list[str], Reports]("blobs", "skim")
 """`REPORT` that reads and syncs nothing, and so calls whatever is there sound."""

@@ -24,6 +24,7 @@ from hedgerow.cluster.replicas.messages import (
     REPORT,
     SKIM,
     STATUS,
+    Deletion,
     Listed,
     N,
 )
@@ -111,7 +112,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def delete(self, names: Sequence[str]) -> None:
         for start in range(0, len(names), DELETE_BATCH):
-            await self._ask_all(DELETE, list(names[start : start + DELETE_BATCH]), int)
+            await self._delete(DELETE, names[start : start + DELETE_BATCH])
 
     async def marks(self) -> list[str]:
         """A disk with no mark at all may be new. It speaks for nothing that its node had before."""
@@ -125,7 +126,12 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         await self._ask_most(PUT_MARK, name)
 
     async def delete_marks(self, names: Sequence[str]) -> None:
-        await self._ask_all(DELETE_MARKS, list(names))
+        await self._delete(DELETE_MARKS, names)
+
+    async def _delete(self, method: Method[Deletion, int], names: Sequence[str]) -> None:
+        """A process of a stale store may have heard of the true map. It ends as soon as it asks the true journal."""
+        await self._peers.live.confirm(term := self._peers.live.map.voters_term)
+        await self._ask_all(method, Deletion(term, list(names)), int)
 
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node verify what it has of these objects. What is damaged is then repaired."""

@@ -62,11 +62,15 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
             raise Unavailable("the disk may have been listed for a newer layout before these came")
         return [digest(found[key]) if key in found else None for key in request.keys]
 
+    async def drop(order: Versioned) -> None:
+        if order.voters_term >= peers.live.map.voters_term:
+            await asyncio.to_thread(drops.order, order.version, order.keys)
+
     return {
         **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
         **messages.LIST.served_by(lambda request: asyncio.to_thread(list_page, disk, request)),
         **messages.MAKE.served_by(maker.make),
         **messages.GIVE.served_by(give),
         **messages.READ_BACK.served_by(read_back),
-        **messages.DROP.served_by(lambda order: asyncio.to_thread(drops.order, order.version, order.keys)),
+        **messages.DROP.served_by(drop),
     }

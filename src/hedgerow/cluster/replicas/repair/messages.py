@@ -73,6 +73,8 @@ class Versioned(msgspec.Struct):
     version: int
     """Of the caller's map."""
     keys: list[str]
+    voters_term: int = 0
+    """A stale store counts versions of its own."""
 
 
 FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

@@ -191,7 +191,7 @@ class Placer:
             node = self._peers.live.node(id)
             with suppress(Unavailable):
                 await self._maker.patience.wait(
-                    node, DROP.call(self._peers, node, Versioned(map.version, keys[id]))
+                    node, DROP.call(self._peers, node, Versioned(map.version, keys[id], map.voters_term))
                 )
 
         await asyncio.gather(*(drop(id) for id in keys if keys[id]))
