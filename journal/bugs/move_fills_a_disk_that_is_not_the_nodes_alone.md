@@ -11,4 +11,6 @@
 
 **Cause.** `overfilled` in `cluster/map/room.py` gives each node all the free room of a disk that several share. And `Room.spare_bytes` keeps back a tenth of what is stored and free, while a node refuses objects at `reserve_bytes` of the whole disk, which can be more. `rooms_of` then lets a move take the last room that writes have.
 
-**Open.** [The script](scripts/move_fills_a_disk_that_is_not_the_nodes_alone.py) has both stories.
+**Fix.** Nodes say which file system they are on, and the guard adds up what all those on one gain and drop. It leaves the larger of a tenth and the node's reserve.
+
+**Test.** `tests/cluster/map/test_safety.py` and `tests/simulation/test_commands.py`. [The script](scripts/move_fills_a_disk_that_is_not_the_nodes_alone.py) first showed it.

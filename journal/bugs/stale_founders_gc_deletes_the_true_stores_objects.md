@@ -12,6 +12,6 @@ By reading, no user need touch the stale store. Its own collector may free audio
 
 **Cause,** by reading. A process takes the true map from its supervisor before any answer of the refs ends it. `ReplicatedObjects.delete` sends each batch to the machines of the newest map, and `_ask_all` sends the same batch again once a holder names a newer layout. Neither asks the refs again, and a holder deletes whatever it is told to.
 
-**Script.** `scripts/stale_founders_gc_deletes_the_true_stores_objects.py`.
+**Fix.** A deletion, and a mover's drop, names the term of its map's voters, and a holder that knows later ones refuses it. A process deletes under a new term only after it has asked that journal, which ends one of a stale store. That costs one read for each change of voters.
 
-**Open.**
+**Test.** `tests/simulation/test_stale_collectors.py`. [The script](scripts/stale_founders_gc_deletes_the_true_stores_objects.py) first showed it.
