@@ -27,7 +27,7 @@ Two guesses were wrong:
 
 FFmpeg, through `av`, now measures and cuts what libsndfile does not open. It may read no playlist or URL. Four parsers of lengths are gone. Two things stay in `containers.py`:
 
-- The test for a file that is cut short. FFmpeg read half a WebM file, and half a WMA file, with no error and no mark.
+- The test for a file that is cut short. It was measured against FFmpeg on the 14 kinds that it covers, each cut by half, by 500 bytes and by 6. Taking any error, corrupt packet or shortfall of 0.1 s as a sign, FFmpeg missed 13 of the 42: of AIFF, AU, SPHERE, M4A, WMA and WebM, and half of a live WebM. `containers.py` misses none.
 - The count of AMR frames. FFmpeg decodes padding as frames, and made 13.24 s of 3.
 
 The wheel of `av` is 30 MB. Its FFmpeg states LGPL 3, and it bundles x264 and x265, which are GPL. hedgerow ships none of it, but whoever distributes an image with it must heed those. It is loaded only when such audio, or a part of Vorbis, is met.

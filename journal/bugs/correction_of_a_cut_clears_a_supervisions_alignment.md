@@ -11,6 +11,6 @@ Also, a correction that drops one of two supervisions, and omits the other's tex
 
 **The cause.** `_as_given` in `formats/lhotse.py` and `supervisions.completed` know only `SAID_COLUMNS`. The other fields take Lhotse's defaults.
 
-**Open.**
+**Fix.** A supervision keeps the `channel`, `alignment` and `custom` that it omits, less any words that the line replaces. A column of words follows the supervisions that are left.
 
-**Script.** `scripts/correction_of_a_cut_clears_a_supervisions_alignment.py`.
+**Test.** `tests/corpus/test_corpus_omitted_fields.py`. [The script](scripts/correction_of_a_cut_clears_a_supervisions_alignment.py) first showed it.

@@ -10,6 +10,6 @@
 **The cause.** Now that an omitted field keeps its value, `as_given` parts the rows by the fields that they omit, and `_by_columns` writes each part as a commit of its own.
 That is so even for new rows, and where the omitted cell is null already, though a null would change nothing there.
 
-**Open.**
+**Fix.** The rows stay together, with a flag for each omitted cell, and the store fills those from the row that it replaces. Filling them in the client was not built: it would clear a value that someone wrote meanwhile.
 
-**Script.** `scripts/correction_with_optional_fields_makes_a_commit_a_line.py`.
+**Test.** `tests/corpus/test_corpus_omitted_fields.py::test_lines_with_optional_fields_make_one_commit_in_their_order`. [The script](scripts/correction_with_optional_fields_makes_a_commit_a_line.py) first showed it.

@@ -10,6 +10,6 @@ SIGTERM then ends it, and leaves the decoded recordings in `TMPDIR`, where no re
 **The cause.** Parts of Vorbis, Opus and FFmpeg's codecs now come from a decoding of the whole recording. The pool waits for each `_load_piece`, which goes through its 16 rows or more and never asks whether it was given up. Nor does `Copy.fill`.
 The shelf's files have names, and only a finalizer deletes them.
 
-**Open.**
+**Fix.** Each row, packet and block asks whether the work was given up. The copies lie in a folder that their process locks, and the next to make one deletes those that nobody holds. Files with no name would each need a descriptor, and a shuffled manifest keeps thousands.
 
-**Script.** `scripts/ctrl_c_waits_for_whole_recordings_to_be_decoded.py`.
+**Test.** `tests/corpus/test_corpus_stopping.py`. [The script](scripts/ctrl_c_waits_for_whole_recordings_to_be_decoded.py) first showed it.

@@ -9,6 +9,6 @@ A corpus that is much larger than the memory invites that on every run. Release 
 
 **The cause.** `versions.stat` counts `st_ino` as part of a file's version. A FUSE file system without `use_ino`, as sshfs is by default, gives a file a new number each time that the kernel has forgotten it.
 
-**Open.**
+**Fix.** With the same size and time, a file has changed only if its inode and its ctime both have.
 
-**Script.** `scripts/import_from_sshfs_takes_its_shards_for_changed.py`.
+**Test.** `tests/corpus/test_corpus_faulty_sources.py::test_a_file_is_another_only_by_its_inode_and_its_ctime`. [The script](scripts/import_from_sshfs_takes_its_shards_for_changed.py) first showed it.

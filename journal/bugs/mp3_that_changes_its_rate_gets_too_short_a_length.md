@@ -10,6 +10,6 @@ AAC, MP2 and Ogg that change their rate are measured rightly. 0.7.0 has the bug 
 
 **The cause.** `mp3` in `corpus/_lengths.c` counts only the frames that have the first frame's rate, and passes over the others as if they were a tag.
 
-**Open.**
+**Fix.** Each frame counts at its own rate, once four in a row show a new one. A rerun corrects the length. Parts before the change are cut as before, and later ones are reported.
 
-**Script.** `scripts/mp3_that_changes_its_rate_gets_too_short_a_length.py`.
+**Test.** `tests/corpus/test_corpus_inside_a_clip.py`. [The script](scripts/mp3_that_changes_its_rate_gets_too_short_a_length.py) first showed it.

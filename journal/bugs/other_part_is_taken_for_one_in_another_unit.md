@@ -10,6 +10,6 @@ Without that option the import stops for nothing, and suggests removing the othe
 
 **The cause.** `Spellings.of` reads the numbers in an id in all three units, and calls any fit a `"part"`: 16,000 ms are read as 16,000 samples. `_compare` takes that as sure, though the rows have different `payload_start`s, and their columns state the unit.
 
-**Open.**
+**Fix.** Times that fit in some unit are no longer believed where the row says otherwise, by its `payload_start` or by the same column with a unit in its name. So it is for withdrawn rows.
 
-**Script.** `scripts/other_part_is_taken_for_one_in_another_unit.py`.
+**Test.** `tests/corpus/test_corpus_respelt_parts.py::test_a_row_that_states_its_unit_is_not_read_in_another`. [The script](scripts/other_part_is_taken_for_one_in_another_unit.py) first showed it.

@@ -10,6 +10,6 @@ Release 0.7.0 cut all of them exactly. So a rerun reports each of its right rows
 **The cause.** In these files the granule positions do not start at 0. Read from its start, libsndfile then does not drop the pre-skip, though its seek does. The length is the same.
 `_decoded` takes the reading from the start for the truth, and throws the right seek away.
 
-**Open.**
+**Fix.** FFmpeg first writes the packets again, with positions that count from 0, and libsndfile decodes that. FFmpeg's own decoder would not do: it always gives 48 kHz, and not the same samples, so right parts of 0.7.0 would change. It costs copies of the compressed file in memory.
 
-**Script.** `scripts/parts_of_opus_taken_from_webm_are_shifted.py`.
+**Test.** "Opus that starts late", in `tests/corpus/test_parts_against_decoding.py`. [The script](scripts/parts_of_opus_taken_from_webm_are_shifted.py) first showed it.

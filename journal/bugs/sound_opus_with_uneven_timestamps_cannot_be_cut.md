@@ -9,6 +9,6 @@ FFmpeg decodes them with no warning. Release 0.7.0 cut most of their parts right
 
 **The cause.** libsndfile stops at a page whose granule position has moved by fewer samples than the page holds. `_decoded` reads the whole recording, so one such page costs every part. FFmpeg is not tried, since libsndfile opened the file.
 
-**Open.**
+**Fix.** The packets are [given new positions](parts_of_opus_taken_from_webm_are_shifted.md) first. A length now also counts what the positions lost at each join.
 
-**Script.** `scripts/sound_opus_with_uneven_timestamps_cannot_be_cut.py`.
+**Test.** "joined Opus", in `tests/corpus/test_parts_against_decoding.py`. [The script](scripts/sound_opus_with_uneven_timestamps_cannot_be_cut.py) first showed it.

@@ -9,6 +9,6 @@ This release then imports the same files under longer paths. It ends with status
 
 **The cause.** Such a `Head` is now cut, so its digest differs from the stored one. `KnownClips._digests` tries an earlier release's payload only for a `Segment`, and never the whole file.
 
-**Open.**
+**Fix.** A clip that is now cut to its `duration`, or reported as damaged, is also known by its whole file.
 
-**Script.** `scripts/withdrawn_m4a_that_070_stored_whole_returns.py`.
+**Test.** `tests/corpus/test_corpus_inside_a_clip.py`. [The script](scripts/withdrawn_m4a_that_070_stored_whole_returns.py) first showed it.

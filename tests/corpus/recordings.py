@@ -1,6 +1,7 @@
 """Makes audio in many codecs, and trims, shifts and decodes it, through FFmpeg's libraries."""
 
 import io
+import zlib
 
 import av
 import numpy as np
@@ -53,3 +54,16 @@ def heard(data):
                 continue
     samples = np.concatenate([each.to_ndarray()[0] for each in frames])
     return samples / (-np.iinfo(samples.dtype).min if samples.dtype.kind == "i" else 1), frames[0].rate
+
+
+def signed(ogg):
+    """With each page's checksum made anew. It is zlib's, with the bits in the other order."""
+    pages = [b"OggS" + each for each in ogg.split(b"OggS")[1:]]
+    mirrored = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
+    sums = (
+        zlib.crc32((it[:22] + bytes(4) + it[26:]).translate(mirrored), 2**32 - 1) ^ (2**32 - 1)
+        for it in pages
+    )
+    return b"".join(
+        it[:22] + crc.to_bytes(4).translate(mirrored) + it[26:] for it, crc in zip(pages, sums, strict=True)
+    )

@@ -28,6 +28,9 @@ class Bucket:
         for name, data in files.items():
             self.objects[f"c/{name}"] = data.encode() if isinstance(data, str) else data
 
+    def signs(self, data):
+        return {"etag": _tag(data)}
+
     def _try(self, path, query, headers):
         if status := self.before(unquote(f"{path}?{query}".rstrip("?"))):
             said, body = {}, b"<Error><Code>Fault</Code></Error>"
@@ -44,7 +47,7 @@ class Bucket:
         if not (body := data[first : last + 1]):
             return 416, {}, b""
         sent = f"bytes {first}-{first + len(body) - 1}/{len(data)}"
-        return 206, {"content-range": sent, "etag": _tag(data)}, body
+        return 206, {"content-range": sent, **self.signs(data)}, body
 
     def _list(self, query):
         prefix, entries = query.get("prefix", ""), {}
@@ -53,7 +56,8 @@ class Bucket:
             if key.startswith(prefix) and slash and "delimiter" in query:
                 entries[f"<CommonPrefixes><Prefix>{quote(prefix + name)}/</Prefix></CommonPrefixes>"] = None
             elif key.startswith(prefix):
-                fields = f"<Key>{quote(key)}</Key><Size>{len(data)}</Size><ETag>{_tag(data)}</ETag>"
+                tag = self.signs(data).get("etag", "")
+                fields = f"<Key>{quote(key)}</Key><Size>{len(data)}</Size><ETag>{tag}</ETag>"
                 entries[f"<Contents>{fields}</Contents>"] = None
         end = int(query.get("continuation-token", 0)) + self.page
         more = f"<NextContinuationToken>{end}</NextContinuationToken>" * (end < len(entries))

@@ -5,7 +5,7 @@ import struct
 import numpy as np
 import pytest
 from corpora import RATE, encode, jsonl, parquet, tar
-from recordings import heard, made
+from recordings import made
 
 from hedgerow.corpus import sound
 
@@ -90,8 +90,8 @@ def test_the_other_kinds_of_audio_are_measured(lab):
         "a.m4a": made("mp4", "aac", 2.944, movflags="empty_moov", frag_duration="1000000"),
         "a.aac": made("adts", "aac", 2.944),  # The encoder adds a frame of 1,024 samples.
         "a.amr": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
-        "a.wma": made("asf", "wmav2"),
+        "a.wma": made("asf", "wmav2", 3.008),  # 47 frames of 512 samples, of which decoding drops the first.
     }
     files["short.wma"] = files["a.wma"][:-500]
     seconds = [row["import/duration"] for row in lab.load(files).values()]
-    assert seconds == pytest.approx([3.072, 3, 3.072, len(heard(files["a.wma"])[0]) / RATE])
+    assert seconds == pytest.approx([3.072, 3, 3.072, 46 * 512 / RATE])

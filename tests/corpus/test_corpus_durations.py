@@ -5,6 +5,7 @@ import re
 import numpy as np
 import pytest
 from corpora import decode, encode, ramp, wav
+from recordings import signed
 
 KEY = "import/duration"
 
@@ -61,7 +62,7 @@ def starting_at(position, ogg):
     for at in (page.start() + 6 for page in re.finditer(b"OggS\0", ogg)):
         if (old := int.from_bytes(data[at : at + 8], "little", signed=True)) > 0:
             data[at : at + 8] = (old + position).to_bytes(8, "little")
-    return bytes(data)
+    return signed(bytes(data))
 
 
 def stating(total, flac):

@@ -206,3 +206,42 @@ def test_a_command_is_run_again_by_the_next_import(plain):
     files = {"t.csv": f"id,wav,start_sample,end_sample\na,cat {plain.folder}/r.bin |,0,800\n"}
     for name, data in ("one", A), ("two", wav(2, 0.05)[:24] + (4000).to_bytes(4, "little") + B[28:]):
         assert plain.load(files | {"r.bin": data}, "t.csv", name, run_commands=True)["a"]["payload"] == data
+
+
+@pytest.mark.parametrize(
+    ("mark", "named", "forbidden"),
+    [
+        ("_delta_log/_last_checkpoint", "ab", "_delta_log"),
+        ("_delta_log/7.json", "split=a", "_delta_log"),
+        (".hoodie/hoodie.properties", "2020", ".hoodie"),
+        ("metadata/version-hint.text", "data", "metadata"),
+    ],
+)
+def test_a_log_that_may_not_be_listed_is_not_taken_for_none(plain, source, mark, named, forbidden):
+    source.put({mark: "{}", f"{named}/t.parquet": parquet(id=["a"], payload=[A])})
+    source.before = lambda what: 403 * what.rstrip("/").endswith(f"c/{forbidden}")
+    with pytest.raises(InvalidInput, match=f"deleted rows.*--skip {forbidden}"):
+        import_corpus(plain.store, f"{source.root}/{named}", "main")
+    assert attempt(plain, source, named, "main", skip=[forbidden])[1]
+
+
+@pytest.mark.parametrize("sign", ["time", "size"])
+def test_a_server_with_no_etag_is_checked_by_other_signs(plain, bucket, sign):
+    bucket.signs = lambda data: {"last-modified": str(data == BOTH)} if sign == "time" else {}
+    bucket.put(CASES["table of a tar"])
+    assert attempt(plain, bucket, "t.csv", "sound")[1]
+    other = {"clips.tar": swapped("clips.tar", BOTH) + bytes(512 * (sign == "size"))}
+    with pytest.raises(SourceChanged, match="changed while it was read"):
+        import_corpus(plain.store, f"{bucket.root}/t.csv", "main", on_progress=lambda _: bucket.put(other))
+
+
+def test_a_file_is_another_only_by_its_inode_and_its_ctime(monkeypatch):
+    def look(inode, ctime):
+        info = SimpleNamespace(st_ino=inode, st_ctime_ns=ctime, st_size=1, st_mtime_ns=1)
+        monkeypatch.setattr(versions, "patiently", lambda *_: info)
+        return versions.stat("shard") is info
+
+    with versions.noting():
+        assert look(1, 1) and look(2, 1) and look(1, 2)
+        with pytest.raises(SourceChanged):
+            look(2, 2)

@@ -147,3 +147,45 @@ def test_a_cut_takes_nothing_from_a_row_that_was_reverted(lab):
     lab.store.revert(lab.report.commit, "main")
     fix = cut({"text": "1"}, {})
     assert correct(lab, fix)["a"] == correct(lab, fix, into="fresh")["a"]
+
+
+def test_lines_with_optional_fields_make_one_commit_in_their_order(lab):
+    draw = random.Random(0)
+    cells = {"a": int, "b": str, "c": lambda n: [n] * (n % 2), "d": lambda n: {"x": n}, "duration": float}
+
+    def lines(ids, turn):
+        return {
+            f"r{id}": {name: cell(id + turn) for name, cell in cells.items() if draw.random() < 0.5}
+            for id in ids
+        }
+
+    lab.load(table(old := lines(range(0, 300, 2), 0)))
+    commits, new = len(list(lab.store.log("main"))), lines(range(300), 1)
+    rows = lab.load(table(new), replace=True, in_order=True)
+    assert len(list(lab.store.log("main"))) == commits + 1
+    assert rows == {id: dict.fromkeys(cells) | old.get(id, {}) | new[id] for id in new}
+    assert [id for id in rows if id not in old] == [id for id in new if id not in old]
+
+
+def test_an_omitted_field_keeps_what_was_written_during_the_import(lab):
+    lab.load(table({"a": {"text": "old"}, "b": {"note": "old"}}))
+
+    def rival(report):
+        if not report.commit:
+            lab.store.branch("main").import_rows({"id": ["a"], "note": ["theirs"]}, replace=True)
+
+    rows = lab.load(table({"a": {"text": "new"}, "b": {"note": "new"}}), replace=True, on_progress=rival)
+    assert rows["a"] == {"text": "new", "note": "theirs"}
+
+
+def test_a_supervision_keeps_its_other_fields_but_for_replaced_words(lab):
+    more = {"channel": 1, "alignment": {"word": [["secret", 0, 1]]}, "custom": {"raw": "secret", "snr": 3}}
+    [before] = correct(lab, cut(ONE | {"text": "secret"} | more))["a"]["supervisions"]
+    assert correct(lab, cut({"speaker": "bo"}))["a"]["supervisions"] == [before | {"speaker": "bo"}]
+    [after] = correct(lab, cut({"text": "gone"}))["a"]["supervisions"]
+    assert after["channel"] == [1] and "snr" in after["custom"] and "secret" not in str(after)
+
+
+def test_a_dropped_supervision_takes_its_words_from_the_row(lab):
+    correct(lab, cut(ONE, TWO))
+    assert correct(lab, cut({}))["a"]["text"] == "one"

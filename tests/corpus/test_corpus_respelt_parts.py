@@ -50,3 +50,11 @@ def test_a_number_that_fits_another_unit_by_chance_is_another_part(lab, whole):
     lab.load(table("", (1, 1.5), (2, 2.5)), whole_recordings=whole)
     lab.store.branch("main").remove(["r.wav@2.0+0.5"])
     assert len(lab.load(table("", (0.001, 0.501), (0.002, 0.502)), whole_recordings=whole)) == 3
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_row_that_states_its_unit_is_not_read_in_another(lab, whole):
+    lab.load(table("_ms", (1.0, 2.0), (2.0, 3.0)), whole_recordings=whole)
+    lab.store.branch("main").remove(["r.wav@2000.0+1000.0"])
+    rows = lab.load(table("_ms", (0.125, 0.25), (0.25, 0.375)), whole_recordings=whole, replace=True)
+    assert sorted(row["import/duration"] for row in rows.values()) == [0.125, 0.125, 1]

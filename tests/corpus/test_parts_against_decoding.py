@@ -15,6 +15,7 @@ from hedgerow.corpus import cutting, export_snapshot, sound
 from hedgerow.corpus.model import Segment
 
 KEY, TAG = "import/duration", b"ID3\4\0\0\0\0\0\x10" + bytes(16)
+OPUS = made("ogg", "libopus", 8, 48_000)
 
 
 @pytest.fixture
@@ -36,6 +37,10 @@ def read(data):
 def from_time_zero(data):
     whole, rate = heard(data)
     return whole[-soundfile.info(io.BytesIO(data)).frames :], rate
+
+
+def as_first_made(_):
+    return read(OPUS)
 
 
 def gap(seconds):
@@ -72,6 +77,11 @@ KINDS = LOSSLESS | {
     ),
     "Opus": (read, lambda: written("OGG", "OPUS")),
     "Opus with a gap": (read, lambda: remuxed(written("OGG", "OPUS"), "ogg", gap)),
+    "Opus that starts late": (as_first_made, lambda: remuxed(OPUS, "ogg", lambda at: at + 0.007)),
+    "joined Opus": (
+        as_first_made,
+        lambda: remuxed(OPUS, "ogg", lambda at: at - np.clip(int(at * 4) - 6, 0, 18) / 100),
+    ),
     "MP3": (read, lambda: written("MP3")),
     "MP3 in WAV": (heard, lambda: made("wav", "libmp3lame", 8, 24_000)),
     "captured MP3": (heard, lambda: TAG + written("MP3")[1000:]),
@@ -135,7 +145,7 @@ def test_a_part_that_a_seek_cuts_rightly_keeps_the_bytes_that_earlier_releases_s
 def test_a_part_beyond_damage_is_reported_and_not_shifted(lab, kind):
     data = bytearray(KINDS[kind][1]())
     data[len(data) // 2 : len(data) // 2 + 8] = bytes(8)
-    assert list(parts(lab, bytes(data), {5.0: 5.5})) == ["all"] and lab.report.left_out == 1
+    assert list(parts(lab, bytes(data), {5.0: 5.5})) == [] and lab.report.left_out == 2
 
 
 def test_a_recording_that_changes_its_rate_is_measured_and_not_cut(lab):
@@ -190,19 +200,3 @@ def test_an_export_has_every_clip_of_known_length(lab, tmp_path, format):
     assert [note.partition(":")[0] for note in report.notes if "libsndfile" in note] == ["c.ogg"] * (
         format == "lhotse"
     )
-
-
-@pytest.mark.xfail(strict=True, reason="a whole clip's pages are counted, and their checksums are not read")
-def test_a_damaged_ogg_page_does_not_count_in_a_length(lab):
-    data = bytearray(written("OGG", "OPUS"))
-    data[len(data) // 2 : len(data) // 2 + 8] = bytes(8)
-    for row in lab.load({"a.ogg": bytes(data)}).values():
-        assert row[KEY] == pytest.approx(len(read(data)[0]) / RATE, abs=0.1)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="a part keeps Vorbis's order of channels, where WAV has the centre third"
-)
-def test_a_part_of_surround_vorbis_has_the_order_of_wav():
-    data = encode(np.outer(sweep(1), [0, 1, 0, 0, 0, 0]), "OGG")
-    assert np.abs(read(cutting.cut(data, Segment(b"", 0.2, 0.2)))[0]).max(axis=0).argmax() == 2

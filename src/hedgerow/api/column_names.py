@@ -9,6 +9,8 @@ IMPORTER = "import"
 MEASURES = (f"{IMPORTER}/duration", f"{IMPORTER}/time_columns")
 SUPERSEDES = " supersedes"
 """After the name of such a key in a request, it names the flags of the values that replace any other."""
+OMITTED = "\tomitted"
+"""In the importer's correction, a struct of flags: each column that a row says nothing of, though others do."""
 
 
 def key_column(producer: str, key: str) -> str:

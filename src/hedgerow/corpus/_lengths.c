@@ -10,6 +10,7 @@ typedef const uint8_t *Bytes;
 typedef struct { double held, claimed; } Length; /* seconds: of the audio that is there, and by the headers alone */
 static const Length UNKNOWN = {0, 0};
 static const double CUT_SHORT = -1;                   /* as a claim: the file ends before the exact length that it states */
+static const double DAMAGED = -2;                     /* as a claim: a frame or a page fails its checksum */
 static const int64_t PLACEHOLDER_BYTES = 0x7F000000; /* A writer on a pipe leaves a size of 0, or one above this. */
 
 static Length in_seconds(int64_t held, int64_t claimed, int64_t rate) {
@@ -18,6 +19,10 @@ static Length in_seconds(int64_t held, int64_t claimed, int64_t rate) {
 
 static Length cut_short_if(int is_short, Length length) {
     return is_short ? (Length){length.held, CUT_SHORT} : length;
+}
+
+static Length damaged_if(int is_damaged, Length length) {
+    return is_damaged ? (Length){length.held, DAMAGED} : length;
 }
 
 static uint64_t little(Bytes at, int count) {
@@ -30,6 +35,26 @@ static uint64_t big(Bytes at, int count) {
     uint64_t value = 0;
     while (count--) value = value << 8 | *at++;
     return value;
+}
+
+/* Row n has the checksum of each byte with n zeros after it. FLAC's has 16 bits, which are kept in the upper half. */
+typedef uint32_t CrcTable[16][256];
+static CrcTable FLAC_CRC, OGG_CRC;
+
+static void fill(CrcTable table, uint32_t polynomial) {
+    for (uint32_t byte = 0, crc = 0; byte < 256; crc = ++byte << 24)
+        for (int row = 0; row < 16; table[row++][byte] = crc)
+            for (int bit = 0; bit < 8; bit++) crc = crc << 1 ^ (crc >> 31 ? polynomial : 0);
+}
+
+static uint32_t checksum(CrcTable table, uint32_t crc, Bytes at, Bytes end) {
+    for (uint32_t next; end - at >= 16; at += 16, crc = next) {
+        next = 0;
+        for (int byte = 4; byte < 16; byte++) next ^= table[15 - byte][at[byte]];
+        for (int byte = 0; byte < 4; byte++) next ^= table[15 - byte][at[byte] ^ (crc >> (24 - 8 * byte) & 255)];
+    }
+    while (at < end) crc = crc << 8 ^ table[0][crc >> 24 ^ *at++];
+    return crc;
 }
 
 static Length mp3(Bytes data, int64_t size);
@@ -89,14 +114,12 @@ static int flac_starts(Bytes at, Bytes end) {
     return 0;
 }
 
-static uint16_t CRC16[256];
-
 /* Whether the frame that starts here has its checksum, at the end or before a tag (RFC 9639, section 9.3). */
-static int flac_frame_ends(Bytes at, Bytes end) {
-    for (uint16_t crc = 0; at < end;) {
-        crc = (uint16_t)(crc << 8 ^ CRC16[crc >> 8 ^ *at++]);
+static int flac_frame_ends(Bytes at, Bytes end, int anywhere) {
+    for (uint32_t crc = 0; at < end;) {
+        crc = crc << 8 ^ FLAC_CRC[0][crc >> 24 ^ *at++];
         if (crc) continue;
-        if (end - at < 3) return 1;
+        if (anywhere || end - at < 3) return 1;
         for (const char *mark = "TAGAPEID3LYRfLa"; *mark; mark += 3)
             if (!memcmp(at, mark, 3)) return 1;
     }
@@ -104,7 +127,7 @@ static int flac_frame_ends(Bytes at, Bytes end) {
 }
 
 /* Counts the frames of the first stream. From a pipe, the stated total is 0, or the largest that it can be. */
-static Length flac(Bytes data, int64_t size) {
+static Length flac(Bytes data, int64_t size, int verifies) {
     int64_t start = 4, held = 0, next = 0, number;
     for (int last = 0; !last && start + 4 <= size; start += 4 + (int64_t)big(data + start + 1, 3)) last = data[start] >> 7;
     uint64_t packed = big(data + 18, 8);
@@ -126,8 +149,10 @@ static Length flac(Bytes data, int64_t size) {
         last = at, held += samples;
         next = number + (at[1] & 1 ? samples : 1);
     }
-    int is_short = held < total || (held && held == total && !flac_frame_ends(last, end));
-    return cut_short_if(is_short, in_seconds(held, stated, (int64_t)(packed >> 44)));
+    int is_short = held < total || (held && held == total && !flac_frame_ends(last, end, 0));
+    /* A sound frame leaves its checksum at 0, and so does any run of them. */
+    int is_damaged = verifies && held && (checksum(FLAC_CRC, 0, first, last) || !flac_frame_ends(last, end, 1));
+    return cut_short_if(is_short, damaged_if(is_damaged, in_seconds(held, stated, (int64_t)(packed >> 44))));
 }
 
 /* One Opus or Vorbis stream of an Ogg file. */
@@ -136,7 +161,7 @@ typedef struct {
     int opus, modes;
     uint64_t long_modes;
     uint8_t setup[512]; /* the last bytes of the headers, as a ring */
-    int64_t setup_bytes, packets, block, pending, decoded, start, end;
+    int64_t setup_bytes, packets, block, pending, decoded, start, end, first_lag, lag, number;
     int inside_packet, started;
 } Stream;
 
@@ -174,6 +199,7 @@ static int64_t packet_samples(Stream *stream, Bytes packet, int size) {
 
 static void read_page(Stream *stream, Bytes page) {
     int headers = stream->opus ? 2 : 3;
+    int64_t lag = stream->decoded - stream->end;
     Bytes body = page + 27 + page[26];
     for (Bytes size = page + 27; size < page + 27 + page[26]; body += *size++) {
         if (stream->packets < headers) {
@@ -188,6 +214,8 @@ static void read_page(Stream *stream, Bytes page) {
     int64_t position = (int64_t)little(page + 6, 8);
     if (position < 0 || stream->packets <= headers) return;
     if (!stream->started && position > stream->decoded) stream->start = position - stream->decoded;
+    if (!stream->started) stream->first_lag = stream->decoded - position;
+    else stream->lag = lag - stream->first_lag;
     stream->started = 1, stream->end = position;
 }
 
@@ -195,6 +223,8 @@ static void read_page(Stream *stream, Bytes page) {
 static Length stream_length(const Stream *stream) {
     if (!stream->head) return UNKNOWN;
     int64_t skip = stream->opus ? (int64_t)little(stream->head + 10, 2) : 0, span = stream->end - stream->start;
+    /* Only the last page trims the end. Earlier positions lag where pieces were joined, or a little by a muxer's rounding. */
+    if (stream->lag > (stream->opus ? 96 : 1024)) span += stream->lag;
     int64_t held = span < stream->decoded ? span : stream->decoded;
     int64_t rate = stream->opus ? 48000 : (int64_t)little(stream->head + 12, 4);
     return in_seconds(held > skip ? held - skip : 0, stream->end - skip, rate);
@@ -202,10 +232,11 @@ static Length stream_length(const Stream *stream) {
 
 /* Streams that follow each other add up. Of those that run together, the first counts (RFC 3533, section 4).
  * A file is cut short if it ends inside a page or a packet. A live recording may lack the mark of its last page. */
-static Length ogg(Bytes data, int64_t size) {
+static Length ogg(Bytes data, int64_t size, int verifies) {
+    static const uint8_t ZEROS[4];
     Stream stream = {0};
     double earlier = 0;
-    int is_short = 0;
+    int is_short = 0, is_damaged = 0;
     for (Bytes page = data, next, due = data, end = data + size; page < end; page = next) {
         next = page + 1;
         if (end - page < 5 ? page != due || memcmp(page, "OggS", (size_t)(end - page)) : memcmp(page, "OggS", 5)) continue;
@@ -214,16 +245,26 @@ static Length ogg(Bytes data, int64_t size) {
         int64_t bytes = 0;
         for (Bytes each = page + 27; each < body; each++) bytes += *each;
         if ((is_short = bytes > end - body)) break;
+        int follows_junk = page != due;
         due = next = body + bytes;
+        if (verifies) {
+            uint32_t crc = checksum(OGG_CRC, checksum(OGG_CRC, 0, page, page + 22), ZEROS, ZEROS + 4);
+            is_damaged |= checksum(OGG_CRC, crc, page + 26, next) != little(page + 22, 4);
+        }
         int opus = bytes >= 19 && !memcmp(body, "OpusHead", 8), vorbis = bytes >= 30 && !memcmp(body, "\x01vorbis", 7);
         if (page[5] & 2 && (opus || vorbis) && stream.packets != 1) {
             earlier += stream_length(&stream).held;
             stream = (Stream){.first_page = page, .head = body, .opus = opus};
         }
-        if (stream.head && !memcmp(page + 14, stream.first_page + 14, 4)) read_page(&stream, page);
+        if (stream.head && !memcmp(page + 14, stream.first_page + 14, 4)) {
+            int64_t number = (int64_t)little(page + 18, 4);
+            is_damaged |= verifies && follows_junk && page != stream.first_page && number > stream.number + 1; /* It was a page. */
+            stream.number = number;
+            read_page(&stream, page);
+        }
     }
     Length last = stream_length(&stream);
-    return cut_short_if(is_short || stream.inside_packet, (Length){earlier + last.held, last.claimed});
+    return cut_short_if(is_short || stream.inside_packet, damaged_if(is_damaged, (Length){earlier + last.held, last.claimed}));
 }
 
 /* The bytes of the Layer III frame that starts here, or 0 if no whole one does. */
@@ -239,6 +280,12 @@ static int64_t mp3_frame(Bytes at, int64_t left, int64_t *rate) {
     *rate = RATES[speed] >> (first ? 0 : version == 2 ? 1 : 2);
     int64_t bytes = (first ? 144000 : 72000) * KBITS[first][bits] / *rate + (at[2] >> 1 & 1);
     return bytes <= left ? bytes : 0;
+}
+
+static int mp3_follows(Bytes at, int64_t left, int64_t rate, int frames) {
+    for (int64_t bytes, other; frames--; at += bytes, left -= bytes)
+        if (!(bytes = mp3_frame(at, left, &other)) || other != rate) return 0;
+    return 1;
 }
 
 /* Counts the frames, less the silence that a Xing or LAME header says the encoder added. */
@@ -259,44 +306,50 @@ static Length mp3(Bytes data, int64_t size) {
         }
         at = bytes;
     }
-    for (int in_step = 1; at < size; at += in_step ? bytes : 1) {
+    int64_t steady = 0; /* the frames before any other rate, which are all that it claims */
+    double joined = 0; /* the seconds of frames that have another rate than the first */
+    for (int64_t in_step = 1, present = rate; at < size; at += in_step ? bytes : 1) {
         bytes = mp3_frame(data + at, size - at, &other);
-        /* Among other bytes, such as a tag's, a frame counts only if another follows it. */
-        in_step = bytes && other == rate && (in_step || mp3_frame(data + at + bytes, size - at - bytes, &other));
-        count += in_step;
+        /* Among other bytes, such as a tag's, a frame counts only if another follows it. A new rate needs three. */
+        in_step = bytes && mp3_follows(data + at + bytes, size - at - bytes, other, other == present ? !in_step : 3);
+        if (!in_step) continue;
+        if ((present = other) == rate) count++, steady += !joined;
+        else joined += (other >= 32000 ? 1152. : 576.) / (double)other;
     }
     const int64_t DECODER_DELAY = 529;
     if (stated >= 0 && (count != stated || padding < DECODER_DELAY)) padding = DECODER_DELAY;
     int64_t held = count * (first ? 1152 : 576) - delay - padding;
     /* Some encoders count the header's own frame, so one that is missing shows only in the stated bytes. */
     int is_short = count + 1 < stated || (count < stated && size < stated_bytes);
-    return cut_short_if(is_short, in_seconds(held, held, rate));
+    Length length = in_seconds(held, held - (count - steady) * (first ? 1152 : 576), rate);
+    return cut_short_if(is_short && !joined, (Length){length.held + joined, length.claimed > 0 ? length.claimed : 0});
 }
 
-static Length length_of(Bytes data, int64_t size) {
+static Length length_of(Bytes data, int64_t size, int verifies) {
     while (size >= 10 && !memcmp(data, "ID3", 3)) {
         int64_t tag = 10 + (data[5] & 16 ? 10 : 0) + (data[6] << 21 | data[7] << 14 | data[8] << 7 | data[9]);
         while (tag < size && !data[tag]) tag++;
         if (tag >= size) return UNKNOWN;
         data += tag, size -= tag;
     }
-    if (size >= 5 && !memcmp(data, "OggS", 5)) return ogg(data, size);
+    if (size >= 5 && !memcmp(data, "OggS", 5)) return ogg(data, size, verifies);
     if (size < 44) return UNKNOWN;
     if (!memcmp(data, "RIFF", 4) && !memcmp(data + 8, "WAVE", 4)) return wav(data, size);
-    if (!memcmp(data, "fLaC", 4)) return flac(data, size);
+    if (!memcmp(data, "fLaC", 4)) return flac(data, size, verifies);
     return mp3(data, size);
 }
 
 static PyObject *measure(PyObject *module, PyObject *args) {
     Py_buffer data, offsets, out;
-    if (!PyArg_ParseTuple(args, "y*y*w*", &data, &offsets, &out)) return NULL;
+    int verifies = 0;
+    if (!PyArg_ParseTuple(args, "y*y*w*|p", &data, &offsets, &out, &verifies)) return NULL;
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t file = 0; file + 1 < offsets.len / 8 && file < out.len / (Py_ssize_t)sizeof(Length); file++) {
         int64_t span[2];
         memcpy(span, (char *)offsets.buf + 8 * file, sizeof span);
         int inside = 0 <= span[0] && span[0] <= span[1] && span[1] <= data.len;
-        Length length = inside ? length_of((Bytes)data.buf + span[0], span[1] - span[0]) : UNKNOWN;
-        if (length.held <= 0) length = cut_short_if(length.claimed == CUT_SHORT, UNKNOWN);
+        Length length = inside ? length_of((Bytes)data.buf + span[0], span[1] - span[0], verifies) : UNKNOWN;
+        if (length.held <= 0) length = cut_short_if(length.claimed == CUT_SHORT, damaged_if(length.claimed == DAMAGED, UNKNOWN));
         memcpy((Length *)out.buf + file, &length, sizeof length);
     }
     Py_END_ALLOW_THREADS
@@ -310,10 +363,7 @@ static PyMethodDef methods[] = {{"measure", measure, METH_VARARGS, NULL}, {NULL,
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lengths", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__lengths(void) {
-    for (int byte = 0; byte < 256; byte++) {
-        uint16_t crc = (uint16_t)(byte << 8);
-        for (int bit = 0; bit < 8; bit++) crc = (uint16_t)(crc << 1 ^ (crc & 0x8000 ? 0x8005 : 0));
-        CRC16[byte] = crc;
-    }
+    fill(FLAC_CRC, 0x80050000);
+    fill(OGG_CRC, 0x04C11DB7);
     return PyModuleDef_Init(&definition);
 }

@@ -109,6 +109,7 @@ def as_given(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | P
     """Each row with just the columns that its own line gives, whatever the other lines have.
 
     A format's defaults are for new rows. Those by which audio is cut go with that audio too.
+    Rows are parted by the columns that bear on their audio. Any other stays `omitted`, and the store keeps its cell.
     """
     none = frozenset[str]()
     for item in items:
@@ -117,13 +118,15 @@ def as_given(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | P
             continue
         ids, groups = item.ids(), dict[tuple[frozenset[str], frozenset[str]], list[int]]()
         known = held.knows(ids) if any(item.defaults) else ()
+        is_placed = "payload_start" in item.table.column_names
+        bearing = {"payload", *PLACE_COLUMNS, *(places.LENGTH_COLUMNS if is_placed else ())}
         for row, sample in enumerate(ids):
-            omitted = item.omitted[row] if item.omitted else none
+            omitted = item.omitted[row] & bearing if item.omitted else none
             groups.setdefault((omitted, item.defaults[row] if sample in known else none), []).append(row)
         for (omitted, defaults), rows in groups.items():
-            places = {name for name in defaults if folded(name) in PART_COLUMNS}
-            part = item.take(rows).lacking(omitted | (defaults - places))
-            yield replace(part, places=part.places | places)
+            cutting = {name for name in defaults if folded(name) in PART_COLUMNS}
+            part = item.take(rows).lacking(omitted | (defaults - cutting))
+            yield replace(part, places=part.places | cutting)
 
 
 def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
@@ -132,7 +135,7 @@ def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Ite
         if isinstance(item, Problem) or not any(item.said):
             yield item
             continue
-        table, ids, causes = item.table, item.ids(), {}
+        table, ids, causes, defaults = item.table, item.ids(), {}, list(item.defaults)
         names = {
             name: column
             for name in (*SAID_COLUMNS, "supervisions")
@@ -151,13 +154,19 @@ def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Ite
                 new = said_columns(whole) | {"supervisions": whole}
                 for name in names:
                     cells[name][row] = new[name]
+                # With a supervision fewer, a column changes though none of the others speaks of it.
+                defaults[row] -= {
+                    name
+                    for name in names.keys() & SAID_COLUMNS
+                    if all(one[name] is not None for one in whole) and new[name] != old[name]
+                }
         for name, column in names.items():
             kind = table[column].type
             if name == "supervisions" or kind == pa.string():  # It has another type only if no line gives it.
                 table = table.set_column(
                     table.column_names.index(column), column, pa.array(cells[name], kind)
                 )
-        yield from replace(item, table=table).without(causes)
+        yield from replace(item, table=table, defaults=defaults).without(causes)
 
 
 def require_same_spelling(corpus: Corpus, columns: Collection[str], held: Held) -> None:
@@ -207,7 +216,7 @@ def _with_keys_kept(chunk: Chunk, held: Held) -> Iterator[Chunk | Problem]:
     keys, causes = list(filter(is_key_column, chunk.table.column_names)), {}
     if others := [name for name in keys if name not in OWN_KEYS]:
         theirs = held.last_seen(chunk.ids(), others)
-        for row, line in enumerate(cells_of(chunk.table.select(["id", *others]))):
+        for row, line in enumerate(_lines(chunk, ["id", *others])):
             if changed := _changed(theirs.get(line.pop("id"), {}), line):
                 causes[row] = _IS_KEY.format(changed[0])
     return chunk.lacking(keys).without(causes)
@@ -250,12 +259,19 @@ def _with_place_kept(chunk: Chunk, held: Held, options: Options) -> Iterator[Chu
         return iter([chunk])
     is_safe = not (columns or options.time_columns or set(PLACE_COLUMNS).intersection(names))
     theirs = held.last_seen(list(held.removed(ids)) if is_safe else ids, names)
-    for row, line in enumerate(cells_of(chunk.table.select(names)) if theirs else ()):
+    for row, line in enumerate(_lines(chunk, names) if theirs else ()):
         if (sample := line.pop("id")) in theirs and (cause := _move(theirs[sample], line, options)):
             causes[row] = cause
     asked = {ids[row] for row in causes}
     silent = held.among(asked) - held.payloads(asked).keys()
     return chunk.without({row: cause for row, cause in causes.items() if ids[row] not in silent})
+
+
+def _lines(chunk: Chunk, names: list[str]) -> Iterator[Cells]:
+    """What each line gives of these columns."""
+    for row, line in enumerate(cells_of(chunk.table.select(names))):
+        omitted = chunk.omitted[row] if chunk.omitted else ()
+        yield {name: cell for name, cell in line.items() if name not in omitted}
 
 
 def _move(old: Cells, line: Cells, options: Options) -> str | None:

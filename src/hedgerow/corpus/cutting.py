@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import io
+import re
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
@@ -16,8 +18,10 @@ from hedgerow.corpus.sound import (
     ROUNDING_S,
     WHOLE_WITHIN_S,
     Shape,
+    change_of_rate,
     identity,
     is_cut_already,
+    mapped,
     once,
     opened,
     shape_of,
@@ -29,6 +33,14 @@ MP3_LEAD_FRAMES = 90 * 576
 SEEK_WITHIN_STEPS = 256
 _BLOCK_FRAMES = 1 << 16
 _LOSSY = ("VORBIS", "OPUS", "MPEG_LAYER_I", "MPEG_LAYER_II", "MPEG_LAYER_III")
+# Where Vorbis has each channel of WAV (Vorbis I, 4.3.9). libsndfile leaves them so, and FFmpeg moves them itself.
+_WAV_ORDER = {
+    3: [0, 2, 1],
+    5: [0, 2, 1, 3, 4],
+    6: [0, 2, 1, 5, 3, 4],
+    7: [0, 2, 1, 6, 5, 3, 4],
+    8: [0, 2, 1, 7, 5, 6, 3, 4],
+}
 _WIDE = {"FLOAT": "float32", "DOUBLE": "float64"} | dict.fromkeys(
     ("PCM_24", "PCM_32", "ALAC_20", "ALAC_24", "ALAC_32", "DWVW_24"), "int32"
 )
@@ -47,6 +59,13 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
         if not (place := _place(segment, shape)) or segment.is_uncut:
             return None
         first, frames, channels = place
+        if (
+            known
+            and file.format == "MP3"
+            and not segment.by_seek
+            and (first + frames) / shape.rate > once(change_of_rate, source) + ROUNDING_S
+        ):
+            raise BadRow("its recording changes its rate before it ends, so it cannot be cut exactly")
         try:
             is_exact = known and (file.subtype not in _LOSSY or file.format == "MP3")
             if is_exact or (segment.by_seek and file is not None):
@@ -59,7 +78,17 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             samples = (samples >> 8 * samples.itemsize - 16).astype("<i2")  # They kept only 16 bits of these.
         if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
             raise BadRow("its recording holds no audio at that time")
+        if known and not (segment.channels or segment.by_seek) and _is_surround(source, file):
+            channels = _WAV_ORDER[shape.channels]
         return _wav(samples[:, channels], shape.rate)
+
+
+def _is_surround(source: str | bytes, file: Any) -> bool:
+    """Opus has the order of Vorbis only in its family 1 (RFC 7845, 5.1.1). Its other channels stand for no speakers."""
+    if file.channels not in _WAV_ORDER or file.subtype not in ("VORBIS", "OPUS"):
+        return False
+    with mapped(source) as data:
+        return file.subtype == "VORBIS" or bool(re.match(rb"(?s).{28}OpusHead.{10}\x01", bytes(data[:64])))
 
 
 def _place(segment: Segment, shape: Shape) -> tuple[int, int, list[int]] | None:
@@ -162,6 +191,11 @@ def _blocks(source: str | bytes) -> Iterator[Any]:
     file, shape = opened(source)
     if not shape:
         raise OSError("it changed while it was read")
+    if file.subtype == "OPUS":
+        file.close()
+        with mapped(source) as data:
+            whole = bytes(data)
+        file = type(file)(io.BytesIO(decoding.retimed(whole)))
     with file:
         file.seekable = lambda: False  # or soundfile would seek after each read
         for done in range(0, shape.frames, _BLOCK_FRAMES):

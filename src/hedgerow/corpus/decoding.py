@@ -3,16 +3,20 @@
 from __future__ import annotations
 
 import io
+import re
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any
 
 import numpy as np
 
 from hedgerow.corpus.model import BadRow
+from hedgerow.util import giving_up
 
 # No playlist is among them, so a clip cannot lead to another file or to a URL.
 _CONTAINERS = "aac,aiff,amr,asf,au,caf,flac,matroska,mov,mp3,mpegts,nistsphere,ogg,w64,wav"
 _OPTIONS = {"format_whitelist": _CONTAINERS, "protocol_whitelist": "none"}
+_OPUS_BEGINS = re.compile(rb"OggS\0\x02.{22}OpusHead", re.S)
 
 
 def _frames(source: str | bytes) -> Iterator[Any]:
@@ -24,12 +28,40 @@ def _frames(source: str | bytes) -> Iterator[Any]:
             with av.open(_Nameless(file), "r", options=_OPTIONS) as container:
                 for stream in container.streams.audio[:1]:
                     for packet in container.demux(stream) if stream.codec_context else ():
+                        giving_up.require_wanted()
                         try:
                             yield from packet.decode()
                         except av.FFmpegError:
                             yield None
         except av.FFmpegError as error:
             raise BadRow(f"its audio cannot be decoded ({error.strerror})") from None
+
+
+def retimed(data: bytes) -> bytes:
+    """The packets of the first stream of an Ogg Opus file, with positions that count them from 0.
+
+    By any other positions, libsndfile keeps the encoder's delay, or stops at a page.
+    """
+    import av
+
+    file, second = io.BytesIO(), next(islice(_OPUS_BEGINS.finditer(data), 1, None), None)
+    try:
+        with (
+            av.open(io.BytesIO(data[: second.start()] if second else data), "r", "ogg") as old,
+            av.open(file, "w", "ogg") as new,
+        ):
+            stream = new.add_stream_from_template(old.streams.audio[0])
+            at = -int.from_bytes(
+                (old.streams.audio[0].codec_context.extradata or b"")[10:12], "little"
+            )  # the delay
+            for packet in (each for each in old.demux(audio=0) if each.size):
+                giving_up.require_wanted()
+                packet.stream, packet.pts, packet.dts = stream, at, at
+                at += packet.duration or 0
+                new.mux(packet)
+    except av.FFmpegError as error:
+        raise BadRow(f"its audio cannot be decoded ({error.strerror})") from None
+    return file.getvalue()
 
 
 class _Nameless:

@@ -5,6 +5,7 @@ An id that is made from a path depends on the folder that was named, on the form
 
 from __future__ import annotations
 
+import math
 import os
 import re
 from collections.abc import Container, Iterable, Iterator
@@ -21,12 +22,12 @@ from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.detect import Source
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.lookup import Hashes, Lookup
-from hedgerow.corpus.model import Audio, Chunk, Problem, Reading, Segment, recording_of
+from hedgerow.corpus.model import Audio, Chunk, Head, Problem, Reading, Segment, recording_of
 from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.payloads import digests
 from hedgerow.corpus.spellings import SAME_WITHIN_S, Match, Spellings
-from hedgerow.corpus.times import start_column
+from hedgerow.corpus.times import start_column, states_its_unit
 from hedgerow.errors import InvalidInput
 
 _TIMES = re.compile(r"@(\d+(?:\.\d+)?(?:e-\d+)?)(?:\+(\d+(?:\.\d+)?(?:e-\d+)?))?$")
@@ -197,7 +198,8 @@ class KnownClips:
         sure = {
             twin
             for twin in twins
-            if twin.match == "part" or _start(rows[twin.row]) == _start(theirs[twin.id])
+            if _is_the_part(twin, rows[twin.row], theirs[twin.id])
+            or _start(rows[twin.row]) == _start(theirs[twin.id])
         }
         twins = [
             twin for twin in twins if twin in sure or _may_be_respelt(twin, rows[twin.row], theirs[twin.id])
@@ -218,13 +220,13 @@ class KnownClips:
         self._compare_removed(chunk, rows, removed)
 
     def _digests(self, chunk: Chunk, rows: set[int], theirs: Container[object]) -> dict[int, bytes]:
-        """Of these rows' payloads. A part that an earlier release cut wrongly, to one of `theirs`, has that one."""
+        """Of these rows' payloads. Audio that an earlier release stored wrongly, as one of `theirs`, has that one."""
         order = sorted(rows)
         found = {order[at]: each for at, each in digests(chunk.take(order), self._bounds).items()}
         parts: dict[int, Audio] = {
-            row: msgspec.structs.replace(audio, by_seek=True)
-            for row in found
-            if found[row] not in theirs and isinstance(audio := chunk.audio[row], Segment)
+            row: former
+            for row in order
+            if found.get(row, row) not in theirs and (former := _as_before(chunk.audio[row], row in found))
         }
         sought = digests(replace(chunk.take(order := [*parts]), audio=[*parts.values()]), self._bounds)
         return found | {order[at]: each for at, each in sought.items() if each in theirs}
@@ -241,11 +243,14 @@ class KnownClips:
             if not self._are_own_ids(chunk.file, ids[twin.row], twin.id)
             if _are_alike(ids[twin.row], twin.id, prefix)
         ]
-        before = self._held.last_seen({twin.id for twin in twins if twin.match == "start"}, ["payload_start"])
+        before = self._held.last_seen(
+            {twin.id for twin in twins if twin.match},
+            ["payload_start", _start_column(tuple(chunk.table.column_names))],
+        )
         twins = [
             twin
             for twin in twins
-            if twin.match == "part"
+            if _is_the_part(twin, rows[twin.row], before.get(twin.id, {}))
             or _parts(ids[twin.row])[1] == _parts(twin.id)[1]
             or _may_be_respelt(twin, rows[twin.row], before.get(twin.id, {}))
         ]
@@ -253,7 +258,8 @@ class KnownClips:
         ours = self._digests(chunk, {twin.row for twin in twins if theirs.get(twin.id)}, set(theirs.values()))
         for twin in twins:
             is_same = twin.row in ours and ours[twin.row] == theirs.get(twin.id)
-            is_respelt = twin.match == "part" and _TIMES.sub("@", twin.id) == _TIMES.sub("@", ids[twin.row])
+            is_part = _is_the_part(twin, rows[twin.row], before.get(twin.id, {}))
+            is_respelt = is_part and _TIMES.sub("@", twin.id) == _TIMES.sub("@", ids[twin.row])
             if (
                 (is_same or is_respelt)
                 and not self._renamed.get(f">{ids[twin.row]}")
@@ -326,6 +332,25 @@ def _guesses(sample: str, names: _Names, recording: object, is_present: bool) ->
     files = (each for each in (sample, recording) if isinstance(each, str) and is_audio_file(each))
     suffixes = {*_SUFFIXES, *(each[each.rindex(".") :] for each in files)}
     return (each + suffix for each in paths for suffix in suffixes)
+
+
+def _as_before(audio: Audio, is_sound: bool) -> Segment | None:
+    """What releases up to 0.7.0 may have stored: a seek's part, or all of a file that is now cut or reported."""
+    if isinstance(audio, Segment):
+        return msgspec.structs.replace(audio, by_seek=True)
+    if (recording := recording_of(audio)) and (isinstance(audio, Head) or not is_sound):
+        return Segment(recording, 0, None, is_uncut=True, by_seek=True)
+    return None
+
+
+def _is_the_part(twin: _Twin, ours: Cells, theirs: Cells) -> bool:
+    """Its id's times fit in some unit. Its row may show that they are in another."""
+    if None not in (ours.get("payload_start"), theirs.get("payload_start")):
+        return twin.match == "part" and _may_be_respelt(twin, ours, theirs)
+    column, times = _start_column(tuple(ours)), [_span(each) for each in (ours["id"], twin.id)]
+    if states_its_unit(column) and theirs.get(column) is not None and times[0] and times[1]:
+        return twin.match == "part" and math.isclose(times[0][1], times[1][1], rel_tol=0.5)
+    return twin.match == "part"
 
 
 def _may_be_respelt(twin: _Twin, ours: Cells, theirs: Cells) -> bool:

@@ -152,7 +152,7 @@ class Mirror:
         name, _, prefix = start.removeprefix(SCHEME).partition("/")
         for key, size, tag in Bucket(name).listing(prefix, delimiter):
             self._sizes.add(url := f"{SCHEME}{name}/{key}", size)
-            versions.note(url, tag)
+            versions.note(url, *((tag, "tag") if tag else (str(size), "size")))
             for folder in _folders_of(url):
                 self._folders.setdefault(folder, False)
             self._folders[folder] |= is_audio_file(key)
@@ -187,7 +187,12 @@ def remote(path: object) -> str | None:
 def get(url: str, offset: int, size: int) -> bytes:
     """Of the object as it was at first sight. Less, if it ends."""
     bucket, _, key = url.removeprefix(SCHEME).partition("/")
-    return Bucket(bucket).read(key, offset, size, lambda tag: versions.require(url, tag))
+
+    def check(signs: dict[str, str]) -> None:
+        for sign, version in signs.items():
+            versions.require(url, version, sign)
+
+    return Bucket(bucket).read(key, offset, size, check)
 
 
 def read(path: str, offset: int, size: int) -> bytes:

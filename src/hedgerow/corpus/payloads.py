@@ -37,6 +37,7 @@ from hedgerow.corpus.model import (
     recording_of,
 )
 from hedgerow.corpus.outside import Bounds
+from hedgerow.util import giving_up
 from hedgerow.util.threads import Pool
 
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
@@ -107,6 +108,7 @@ def _load_piece(chunk: Chunk, bounds: Bounds, with_origins: bool, on_turn: bool 
     if payloads is None or any(bounds.hidden(audio, chunk.file) for audio in chunk.audio[: len(payloads)]):
         values, size = [], 0
         for row, audio in enumerate(chunk.audio):
+            giving_up.require_wanted()
             if not on_turn and _size(audio) > LARGE_BYTES:
                 break
             try:
@@ -185,10 +187,10 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     if used.size < PIECE_BYTES // 2:
         used = pa.py_buffer(used.to_pybytes())  # a slice would hold on to the whole buffer
     payloads = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
-    (lengths, _, is_cut_short), view = sound.lengths(payloads), memoryview(used)
+    (lengths, _, is_broken), view = sound.lengths(payloads, verifies=True), memoryview(used)
     doubtful = np.flatnonzero(np.isnan(lengths)).tolist()  # what has a length is audio
     files = ((audio[row], view[offsets[row] : offsets[row + 1]]) for row in doubtful)
-    if is_cut_short.any() or any(bounds.objection(*each) or sound.is_cut_short(each[1]) for each in files):
+    if is_broken.any() or any(bounds.objection(*each) or sound.is_cut_short(each[1]) for each in files):
         return None
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
@@ -270,6 +272,7 @@ def _reading(path: str) -> Iterator[None]:
 
 def _load(audio: Audio) -> tuple[bytes | None, bool]:
     assert not isinstance(audio, Timed)
+    verifies = not (isinstance(audio, Segment) and audio.by_seek)
     if (recording := recording_of(audio)) is None:
         return None, False
     with _opened(recording, is_shared=isinstance(audio, Segment)) as source:
@@ -277,8 +280,14 @@ def _load(audio: Audio) -> tuple[bytes | None, bool]:
             if audio.doubt:
                 raise BadRow(audio.doubt)
             audio = Segment(source, 0.0, audio.duration)
-        if isinstance(audio, Segment) and (part := cutting.cut(source, audio)):
+        if (
+            isinstance(audio, Segment)
+            and (verifies or not audio.is_uncut)
+            and (part := cutting.cut(source, audio))
+        ):
             return part, True
+        if verifies and sound.once(sound.is_damaged, source):
+            raise BadRow("its audio file is damaged: a part of it fails its checksum")
         return _read(source) if isinstance(source, str) else source, False
 
 

@@ -2,17 +2,48 @@
 
 from __future__ import annotations
 
+import fcntl
+import glob
+import os
 import shutil
+import socket
 import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
 
+from hedgerow.util import giving_up
+
 RECENT_FILES, RECENT_BYTES = 64, 1 << 30
 _WORTH_KEEPING_BYTES = 4 << 20
+
+
+class _Folder:
+    """It is locked while it has copies, so what a killed process left is known, and deleted by the next."""
+
+    def __init__(self) -> None:
+        prefix = f"hedgerow-copies-{socket.gethostname()}-"  # Another host may not see the lock.
+        for other in Path(tempfile.gettempdir()).glob(glob.escape(prefix) + "?" * 8):
+            with suppress(OSError), ExitStack() as stack:
+                if any(other.iterdir()):  # An empty one may be about to be locked.
+                    _lock(other, stack)
+                    shutil.rmtree(other)
+        self.path, stack = tempfile.mkdtemp(prefix=prefix), ExitStack()
+        weakref.finalize(self, stack.close)
+        _lock(Path(self.path), stack)
+        stack.callback(shutil.rmtree, self.path, ignore_errors=True)
+
+
+def _lock(folder: Path, stack: ExitStack) -> None:
+    stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW))
+    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+_folders: weakref.WeakValueDictionary[tuple[int, str], _Folder] = weakref.WeakValueDictionary()
+"""By process and TMPDIR."""
 
 
 class Copy:
@@ -22,10 +53,15 @@ class Copy:
         self.lock, self.path, self.size = threading.Lock(), "", 0
 
     def fill(self, blocks: Iterable[bytes]) -> None:
-        descriptor, path = tempfile.mkstemp(prefix="hedgerow-")
+        key = os.getpid(), tempfile.gettempdir()
+        self._folder = _folders[key] = _folders.get(key) or _Folder()
+        descriptor, path = tempfile.mkstemp(dir=self._folder.path)
         weakref.finalize(self, Path(path).unlink, missing_ok=True)
         with open(descriptor, "wb") as file:
-            self.size = sum(map(file.write, blocks))
+            for block in blocks:
+                giving_up.require_wanted()
+                file.write(block)
+            self.size = file.tell()
         self.path = path
 
 

@@ -6,8 +6,8 @@ import io
 import os
 import re
 import threading
-from collections.abc import Callable, Hashable
-from contextlib import nullcontext
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager, nullcontext
 from functools import lru_cache
 from typing import Any, NamedTuple, TypeVar
 
@@ -28,6 +28,7 @@ MAX_FRAMES_A_BYTE = 4096
 HEADER_BYTES = 1024
 _MAPPED_ALONE_BYTES = 16 << 20
 _SYSTEM_ERROR = 2  # libsndfile's code
+_DAMAGED = -2
 _mapping = threading.Lock()
 
 T = TypeVar("T")
@@ -71,15 +72,15 @@ class Lengths(NamedTuple):
 
     seconds: np.ndarray  # NaN for the rarer kinds of audio, and for what is none
     misleads: np.ndarray  # its headers claim another length
-    is_cut_short: np.ndarray
+    is_broken: np.ndarray  # cut short, or found damaged
 
 
-def lengths(payloads: pa.Array) -> Lengths:
+def lengths(payloads: pa.Array, verifies: bool = False) -> Lengths:
     """Quickly, with no decoder."""
     _, offsets, data = payloads.buffers()
     ends = np.frombuffer(offsets, np.int32, len(payloads) + 1, 4 * payloads.offset)
     found = np.zeros((len(payloads), 2))
-    measure(data or b"", ends.astype(np.int64), found)
+    measure(data or b"", ends.astype(np.int64), found, verifies)
     held, claimed = found.T
     return Lengths(np.where(held > 0, held, np.nan), held != claimed, claimed < 0)
 
@@ -93,10 +94,13 @@ def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
     return list(map(int, rows[known.to_numpy(zero_copy_only=False)]))
 
 
+def _measured(data: Any, verifies: bool = False) -> np.ndarray:
+    measure(data, np.array([0, len(data)], np.int64), found := np.zeros(2), verifies)
+    return found
+
+
 def _counted(data: Any) -> tuple[float, bool]:
-    found = np.zeros(2)
-    measure(data, np.array([0, len(data)], np.int64), found)
-    view = memoryview(data).cast("B")
+    found, view = _measured(data), memoryview(data).cast("B")
     return float(found[0]) or containers.amr_seconds(view), found[1] < 0 or containers.is_cut_short(view)
 
 
@@ -122,11 +126,32 @@ def once(find: Callable[[Any], T], source: str | bytes) -> T:
     return answer
 
 
-def _counted_in_file(path: str) -> tuple[int, float, bool]:
-    if not (size := os.path.getsize(path)):
-        return 0, 0, False
+@contextmanager
+def mapped(source: str | bytes) -> Iterator[Any]:
+    if isinstance(source, bytes):
+        yield source
+        return
+    size = os.path.getsize(source)
     with _mapping if size > _MAPPED_ALONE_BYTES else nullcontext():
-        return size, *_counted(np.memmap(path, mode="r"))
+        yield np.memmap(source, mode="r") if size else b""
+
+
+def _counted_in_file(path: str) -> tuple[int, float, bool]:
+    with mapped(path) as data:
+        return len(data), *_counted(data)
+
+
+def is_damaged(source: str | bytes) -> bool:
+    """Whether it fails a checksum of its own. Only FLAC and Ogg are sure to have them."""
+    with mapped(source) as data:
+        return bool(_measured(data, verifies=True)[1] == _DAMAGED)
+
+
+def change_of_rate(source: str | bytes) -> float:
+    """After how many seconds an MP3 first has another rate, or infinity."""
+    with mapped(source) as data:
+        held, claimed = _measured(data)
+    return float(claimed if claimed < held else np.inf)
 
 
 def _count(source: str | bytes | memoryview) -> tuple[int, float, bool]:

@@ -8,6 +8,8 @@ from typing import Any
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS, without_words, words_in
 from hedgerow.corpus.model import BadRow
 
+OTHER_FIELDS = "channel", "alignment", "custom"
+"""Those that a supervision may omit, beside its words."""
 _UNKNOWN = object()
 
 
@@ -23,7 +25,7 @@ def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
 
 
 def are_lhotses(supervisions: object) -> bool:
-    fields = {"recording_id", "start", "duration", "channel", "alignment", "custom", *SAID_COLUMNS}
+    fields = {"recording_id", "start", "duration", *OTHER_FIELDS, *SAID_COLUMNS}
     return (
         isinstance(supervisions, list)
         and bool(supervisions)
@@ -50,7 +52,7 @@ def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> li
 
 
 def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, Any]) -> list[dict[str, Any]]:
-    """A correction's supervisions, each with the words that it omits, from the row's supervision of the same id.
+    """A correction's supervisions, each with what it omits, from the row's supervision of the same id.
 
     `columns` are the row's `SAID_COLUMNS`. Raises BadRow where one would change for want of such words.
     """
@@ -60,15 +62,27 @@ def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, A
         for one, whole in zip(given, found, strict=True):
             if name in one:
                 continue
-            namesakes = [each for each in stored if each.get("id") == one["id"]]
-            if len(namesakes) > 1:
-                namesakes = [each for each in namesakes if each["start"] == one["start"]]
+            namesakes = _namesakes(one, stored)
             is_undivided = name == "text" and changes.get(name) and len(stored) > 1
             if len(namesakes) == 1 and not is_undivided:
                 whole[name] = changes.get(name, namesakes[0][name])
             elif columns.get(name) not in (None, "") and any(name in each for each in given):
                 whole[name] = _UNKNOWN
-    return _without_unknown(found, columns)
+    found = _without_unknown(found, columns)
+    words = [words_in([one[name] for one in each for name in SAID_COLUMNS]) for each in (stored, found)]
+    for one, whole in zip(given, found, strict=True):
+        kept: dict[str, Any] = {"channel": [0], "alignment": None, "custom": None}
+        if len(namesakes := _namesakes(one, stored)) == 1:  # Nothing is kept of words that are replaced.
+            old = namesakes[0]
+            kept |= {"channel": old["channel"], "custom": without_words(old["custom"], words[0] - words[1])}
+            kept["alignment"] = old["alignment"] if old["text"] == whole["text"] else None
+        whole |= {name: cell for name, cell in kept.items() if name not in one}
+    return found
+
+
+def _namesakes(one: dict[str, Any], stored: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    found = [each for each in stored if each.get("id") == one["id"]]
+    return [each for each in found if each["start"] == one["start"]] if len(found) > 1 else found
 
 
 def _without_unknown(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> list[dict[str, Any]]:

@@ -103,6 +103,10 @@ def start_column(names: Collection[str]) -> str | None:
     return next((column.name for column in _columns(names, _ROLE_WORDS["start"])), None)
 
 
+def states_its_unit(start: str) -> bool:
+    return any(column.unit for column in _columns([start], _ROLE_WORDS["start"]))
+
+
 def _by_role(names: Collection[str]) -> tuple[list[_Column], list[_Column], list[_Column]]:
     starts, ends, durations = (_columns(names, words) for words in _ROLE_WORDS.values())
     if any("onset" in column.name.lower() for column in starts):  # then an offset is where a sound ends

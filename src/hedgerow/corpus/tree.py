@@ -16,10 +16,15 @@ from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
 
 _TABLE_LOGS = {
-    "_delta_log": ("Delta Lake", r".*\.json"),
-    ".hoodie": ("Hudi", r"hoodie\.properties"),
-    "metadata": ("Iceberg", r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro"),
+    "_delta_log": ("Delta Lake", r".*\.json", [f"{0:020}.json", "_last_checkpoint"]),
+    ".hoodie": ("Hudi", r"hoodie\.properties", ["hoodie.properties"]),
+    "metadata": (
+        "Iceberg",
+        r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro",
+        ["version-hint.text", "v1.metadata.json"],
+    ),
 }
+"""By its folder, each kind of table with the names in its log, and those to try where it cannot be listed."""
 
 
 def exists(path: str | Path) -> bool | None:
@@ -118,14 +123,49 @@ def require_finished(folder: Path) -> None:
 def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
     folders = {Path(os.path.abspath(file)).parent for file in files}
-    for folder in sorted(folders.union(*(each.parents for each in folders))):
-        for name, (kind, pattern) in _TABLE_LOGS.items():
-            is_log = any(re.fullmatch(pattern, each) for each in names_in(folder / name))
-            if is_log and not is_skipped(folder, name, options):
+    # A table's log lies just above its partitions.
+    above = folders.union(*(each.parents for each in folders))
+    roots = {each.parent for each in above if "=" in each.name and "=" not in each.parent.name}
+    for folder in sorted(above):
+        for name, (kind, pattern, usual) in _TABLE_LOGS.items():
+            if is_skipped(folder, name, options):
+                continue
+            if is_log := _is_log(folder / name, pattern, usual):
                 raise InvalidInput(
                     f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
                     f"plain Parquet, or to read every file, use --skip {name}"
                 )
+            is_likely = name != "metadata" or folder / "data" in above
+            if (
+                is_log is None
+                and is_likely
+                and (exists(f"{folder / name}/") or (name == "_delta_log" and folder in roots))
+            ):
+                raise InvalidInput(
+                    f"{folder} may be a table of {kind}, whose files may hold deleted rows, and {name} in it may "
+                    f"not be listed; allow that, or to read every file, use --skip {name}"
+                )
+
+
+def _is_log(folder: Path, pattern: str, usual: list[str]) -> bool | None:
+    """None if we may not look."""
+    try:
+        show(folder)
+        return any(
+            re.fullmatch(pattern, each) for each in versions.patiently(folder, lambda: os.listdir(folder))
+        )
+    except PermissionError:
+        return any(_can_be_found(folder / name) for name in usual) or None
+    except OSError:
+        return False
+
+
+def _can_be_found(path: Path) -> bool:
+    if not (found := mirror.of(path)):
+        return bool(exists(path))
+    with _asking(found[1]), suppress(PermissionError, FileNotFoundError):
+        return bool(mirror.get(found[1], 0, 1))
+    return False
 
 
 def names_in(folder: Path) -> list[str]:

@@ -43,15 +43,15 @@ def noting() -> Iterator[None]:
             _seen.reset(before)
 
 
-def note(source: str, version: str) -> bool:
-    """Whether this is the version that was seen first. An empty one says nothing."""
+def note(source: str, version: str, sign: str = "") -> bool:
+    """Whether this is the version that was seen first, by that sign. An empty one says nothing."""
     if not version or not (seen := _seen.get()):
         return True
-    return seen.versions.add(key := ascii(source), version) or bool(seen.versions.get(key) == version)
+    return seen.versions.add(key := sign + ascii(source), version) or bool(seen.versions.get(key) == version)
 
 
-def require(source: str, version: str) -> None:
-    if not note(source, version):
+def require(source: str, version: str, sign: str = "") -> None:
+    if not note(source, version, sign):
         raise changed(source)
 
 

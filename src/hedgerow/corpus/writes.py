@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from itertools import chain
@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
-from hedgerow.api.column_names import IMPORTER
+from hedgerow.api.column_names import IMPORTER, OMITTED
 from hedgerow.client.admin import links
 from hedgerow.client.links.buckets import SCHEME
 from hedgerow.client.links.fetching import READS_AT_ONCE
@@ -153,7 +153,7 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
         commits, refused, stored = list[Commit](), set[str](), set[str]()
         is_placed = any("payload_start" in chunk.places for chunk in batch)
         batch = list(map(with_links, batch))
-        for table in _by_columns(batch) if replace else [_concat(batch)]:
+        for table in _with_omissions(batch) if replace else [_concat(batch)]:
             table = with_keys(table, settings, is_placed, replace)
             made, left, mended = _write_rows(branch, table, replace, restore, message)
             commits, refused, stored = commits + made, refused | left, stored | mended
@@ -295,11 +295,33 @@ def _concat(batch: list[Chunk]) -> pa.Table:
 
 
 def _by_columns(batch: list[Chunk]) -> Iterator[pa.Table]:
+    return map(_concat, _alike(batch))
+
+
+def _alike(batch: list[Chunk]) -> Iterable[list[Chunk]]:
     """No row gains a null for a column that only others have."""
     groups: dict[frozenset[str], list[Chunk]] = {}
     for chunk in batch:
         groups.setdefault(frozenset(chunk.table.column_names), []).append(chunk)
-    return map(_concat, groups.values())
+    return groups.values()
+
+
+def _with_omissions(batch: list[Chunk]) -> Iterator[pa.Table]:
+    """Tables that flag the cells which their lines omit. Each further line of one id goes in a later table."""
+    for chunks in _alike(batch):
+        table = _concat(chunks)
+        omitted = [each for chunk in chunks for each in chunk.omitted or [frozenset()] * len(chunk)]
+        table = table.drop_columns(list(frozenset(table.column_names).intersection(*set(omitted))))
+        if not (names := sorted(frozenset[str]().union(*set(omitted)).intersection(table.column_names))):
+            yield table
+            continue
+        flags = [pa.array([name in each for each in omitted]) for name in names]
+        table = table.append_column(OMITTED, pa.StructArray.from_arrays(flags, names))
+        counts, turns = Counter[str](), dict[int, list[int]]()
+        for row, sample in enumerate(table["id"].to_pylist()):
+            counts[sample] += 1
+            turns.setdefault(counts[sample], []).append(row)
+        yield from map(table.take, turns.values()) if len(turns) > 1 else [table]
 
 
 def _keys_brought_back(store: Store, commit: Commit) -> int:

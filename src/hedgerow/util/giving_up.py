@@ -4,6 +4,7 @@ Ctrl-C reaches only the main thread, and Python waits for the others before it e
 """
 
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
@@ -46,6 +47,12 @@ def watch() -> Callable[[], bool]:
     """It tells whether the work that begins now has been given up."""
     interests = _interests()
     return lambda: any(each._is_lost for each in interests)
+
+
+def require_wanted() -> None:
+    """For long work that waits for nothing."""
+    if watch()():
+        raise CancelledError
 
 
 def _interests() -> tuple[Interest, ...]:

@@ -22,7 +22,7 @@ from hedgerow.corpus.model import Audio, BadRow, Head, Item, Problem, Reading, R
 from hedgerow.corpus.names import PART_COLUMNS
 from hedgerow.corpus.sound import OVERSHOOT_S, WHOLE_WITHIN_S
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.supervisions import said_columns
+from hedgerow.corpus.supervisions import OTHER_FIELDS, said_columns
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 
@@ -177,7 +177,7 @@ def _as_given(row: Row, record: dict[str, Any], reading: Reading) -> Row:
         ]
         omitted = row.fields.keys() - {*record, *said}
         row.defaults = frozenset(name for name in omitted if name in _DEFAULTED or row.fields[name] is None)
-        if any(gaps := [set(SAID_COLUMNS).difference(one) for one in supervisions]):
+        if any(gaps := [{*SAID_COLUMNS, *OTHER_FIELDS}.difference(one) for one in supervisions]):
             pairs = zip(row.fields.get("supervisions", ()), gaps, strict=False)
             row.said = [{name: one[name] for name in one.keys() - gap} for one, gap in pairs]
     return row

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api import limits
-from hedgerow.api.column_names import IMPORTER, SUPERSEDES, key_column
+from hedgerow.api.column_names import IMPORTER, OMITTED, SUPERSEDES, key_column
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import Claims, claim_ids, run_starts
 
@@ -25,9 +25,13 @@ class Intake(NamedTuple):
     """The digest that format 1 gave the same data, or nothing if it is the same."""
     measured: "Intake | None" = None
     """The importer's keys for the same rows."""
+    omitted: pa.Table | None = None
+    """For the same rows, the flags of `OMITTED`."""
 
 
 def take_in_rows(secret: bytes, data: pa.Table, is_measured: bool) -> Intake:
+    if is_measured and data.column_names.count(OMITTED) == 1:
+        return _omitting(take_in_rows(secret, data.drop_columns(OMITTED), is_measured), data[OMITTED])
     prefix = key_column(IMPORTER, "")
     if not (own := [name for name in data.column_names if is_measured and name.startswith(prefix)]):
         return take_in(secret, data, None)
@@ -40,6 +44,17 @@ def take_in_rows(secret: bytes, data: pa.Table, is_measured: bool) -> Intake:
     if not is_paired or any(each.type != pa.bool_() or each.null_count for each in flags):
         raise InvalidInput("each measured key needs its flags")
     return rows._replace(digest=rows.digest + measured.digest, former_digest="", measured=measured)
+
+
+def _omitting(rows: Intake, column: pa.ChunkedArray) -> Intake:
+    flags, names = _canonical(OMITTED, column), set(rows.table.column_names) - {"id", "payload"}
+    if pa.types.is_struct(flags.type) and len(flags) == len(rows.table):
+        omitted = pa.table(flags.flatten(), [field.name for field in flags.type])
+        are_flags = all(each.type == pa.bool_() and not each.null_count for each in omitted.columns)
+        if are_flags and len(names.intersection(omitted.column_names)) == omitted.num_columns > 0:
+            digest = values.table_hash({OMITTED: flags}, [flags.type])
+            return rows._replace(digest=rows.digest + digest, former_digest="", omitted=omitted)
+    raise InvalidInput("omitted cells need a flag for each row, and rows with distinct ids")
 
 
 def take_in(secret: bytes, data: pa.Table, producer: str | None) -> Intake:
