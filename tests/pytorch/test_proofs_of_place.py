@@ -12,11 +12,19 @@ pytest.importorskip("lightning")
 
 import test_lightning_defaults
 import torch
+from lightning.fabric.utilities.distributed import DistributedSamplerWrapper
 from test_composed_loaders import assert_resumes, moved, path, pin  # noqa: F401
 from test_lightning_defaults import Wrapper
 from test_lightning_loaders import ROWS, Threaded, as_of_0_7, fit, numbers
 from test_lightning_stops import StatefulLoader, run
-from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, DistributedSampler, Subset
+from torch.utils.data import (
+    ChainDataset,
+    ConcatDataset,
+    DataLoader,
+    DistributedSampler,
+    RandomSampler,
+    Subset,
+)
 
 from hedgerow.torch import Batches, MapDataset
 
@@ -243,3 +251,11 @@ def test_the_end_of_a_limited_epoch_resumes_under_max_steps(pin, path):
     assert_resumes(
         lambda *_: Prompt(MapDataset(pin, ["n"]), 2), path, "end", limit_train_batches=5, max_steps=99
     )
+
+
+def test_a_shuffle_that_lightning_divides_among_the_ranks_resumes(pin, path):
+    def make(*_):
+        sampler = RandomSampler(range(ROWS), generator=torch.Generator().manual_seed(0))
+        return StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=DistributedSamplerWrapper(sampler, 2, 0))
+
+    assert fit(make, path, 5) + fit(make, path, 1) + fit(make, path) == fit(make)

@@ -6,10 +6,12 @@ in which it restores the loaders' states, and there the `CombinedLoader` that it
 
 import pickle
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from importlib import import_module
 from typing import Any, NamedTuple
+
+import torch
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
@@ -26,6 +28,8 @@ class Entry(NamedTuple):
     mark: Mark
     states: bytes | None = None
     """Those of the loaders just before the batch, pickled since they may go on changing."""
+    shuffles: list[torch.Tensor] | None = None
+    """Those of `_generators`, as the pass began."""
 
 
 class Ledger:
@@ -36,6 +40,7 @@ class Ledger:
         self._steps: int | None = None
         self._is_first = True
         self._watched: Any = None
+        self._shuffles: list[torch.Tensor] = []
         self._again: Mark | None = None
         self._witness = Witness()
         self.parts: list[tuple[int, int | None]] = []
@@ -66,10 +71,16 @@ class Ledger:
 
     def saved(self) -> dict[str, Any]:
         mark, states = self.mark, self._trained.states
-        return {"mark": mark.plain(), "states": states and pickle.loads(states)}
+        return {
+            "mark": mark.plain(),
+            "states": states and pickle.loads(states),
+            "shuffles": self._trained.shuffles,
+        }
 
     def load(self, saved: dict[str, Any]) -> None:
-        self._trained = Entry(Mark.saved(saved["mark"]), saved["states"] and pickle.dumps(saved["states"]))
+        self._trained = Entry(
+            Mark.saved(saved["mark"]), saved["states"] and pickle.dumps(saved["states"]), saved["shuffles"]
+        )
 
     def start(self) -> None:
         self._steps = self._feed.all_steps()
@@ -146,6 +157,11 @@ class Ledger:
         self._ahead.clear()
         self._feed.tally, self._witness = Tally(), Witness()
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
+        generators = list(_generators(self._watched.flattened))
+        if self.is_replayed:
+            for generator, state in zip(generators, self._trained.shuffles or (), strict=False):
+                generator.set_state(state.cpu())
+        self._shuffles = [generator.get_state() for generator in generators]
         if not self.is_replayed:
             begin()
             return
@@ -182,13 +198,22 @@ class Ledger:
             raise
         last = (self._ahead[-1] if self._ahead else self._trained).mark
         last, self._again = last.resumed_as(self._again) if self._again else last, None
-        self._ahead.append(Entry(self._after(last, batch), states))
+        self._ahead.append(Entry(self._after(last, batch), states, self._shuffles))
         self._is_first = False
         return batch
 
     def _after(self, last: Mark, batch: object) -> Mark:
         tally = Tally().drain(self._feed.tally)
         return last.after(tally, self._is_first).witnessed(self._witness, tally, batch)
+
+
+def _generators(loaders: list[Any]) -> Iterator[torch.Generator]:
+    """Those of the samplers that Lightning divides among the ranks. Its wrapper hides them from a loader's state."""
+    for loader in loaders:
+        with suppress(AttributeError):
+            sampler = getattr(loader.batch_sampler, "sampler", loader.sampler)
+            if isinstance(generator := sampler.dataset._sampler.generator, torch.Generator):
+                yield generator
 
 
 def _pickled(loader: Any) -> bytes | None:
