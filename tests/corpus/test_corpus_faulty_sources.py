@@ -4,6 +4,7 @@ import itertools
 import random
 import tarfile
 from io import BytesIO
+from types import SimpleNamespace
 
 import pytest
 from corpora import Lab, jsonl, parquet, tar, wav, write
@@ -11,7 +12,7 @@ from simulated_sources import Bucket, Disk
 from test_corpus_dumps import AUDIO, CORPORA
 
 from hedgerow import HedgerowError, InvalidInput, SourceChanged
-from hedgerow.corpus import import_corpus, mirror, payloads, shelf
+from hedgerow.corpus import import_corpus, mirror, payloads, shelf, versions
 
 A, B = wav(1), wav(2)
 LINE = {"audio_filepath": "a.wav", "duration": 0.1, "shard_id": 0}

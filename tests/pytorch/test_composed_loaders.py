@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from copy import copy
 from itertools import islice
 from types import SimpleNamespace
 
@@ -12,7 +13,7 @@ import hedgerow
 pytest.importorskip("lightning")
 
 from test_lightning_defaults import Wrapper
-from test_lightning_loaders import ROWS, fit
+from test_lightning_loaders import ROWS, fit, numbers
 from test_lightning_stops import StatefulLoader
 from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, DistributedSampler
 
@@ -160,3 +161,19 @@ def test_a_wrong_seek_proves_no_place(pin, path):
 
     with suppress(hedgerow.InvalidInput):
         assert_resumes(make, path, 5)
+
+
+def test_a_seek_does_not_move_the_pass_that_has_begun(pin, monkeypatch):
+    batches, line, seen = Batches(pin, ["n"], batch_size=2), Line(1), []
+    forked = copy(batches)
+    forked._cursor = copy(batches._cursor)  # They share its memory.
+    for epoch in range(3):
+        line.tell(Brief(time.monotonic_ns(), caller(), None))
+        batches.seek(epoch + 1)
+        with monkeypatch.context() as worker:
+            worker.setattr(
+                "torch.utils.data._utils.worker._worker_info", SimpleNamespace(id=0, num_workers=1)
+            )
+            worker.setattr("hedgerow.torch.workers._line", line)
+            seen.append(list(map(numbers, forked)))
+    assert seen == [list(map(numbers, moved(pin, epoch, 0, batch_size=2))) for epoch in range(3)]

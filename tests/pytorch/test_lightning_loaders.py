@@ -237,7 +237,14 @@ def as_of_0_7(path):
     checkpoint = torch.load(path)
     saved = checkpoint["hedgerow"]
     del saved["datasets"], saved["began"]["identity"], saved["began"]["rank"], saved["began"]["is_moved"]
-    del saved["parts"], saved["mark"], saved["states"], saved["began"]["end"]
+    del (
+        saved["parts"],
+        saved["mark"],
+        saved["states"],
+        saved["shuffles"],
+        saved["contents"],
+        saved["began"]["end"],
+    )
     return checkpoint, saved
 
 

@@ -162,6 +162,9 @@ def shuffled(seed):
 STATES = {
     "sampler": lambda pin, n: StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=shuffled(n)),
     "subset": lambda pin, n: StatefulLoader(Subset(MapDataset(pin, ["n"]), range(n, ROWS, 2)), 2),
+    "one row of a subset": lambda pin, n: StatefulLoader(
+        Subset(MapDataset(pin, ["n"]), [0, 8 + n, 1, 10 + n, 2, 3]), 2
+    ),
     "unread part": lambda pin, n: StatefulLoader(
         ConcatDataset(MapDataset(pin, ["n"], where=it) for it in ("n < 8", ["n >= 8", "n <= 7"][n])), 2
     ),
@@ -259,3 +262,18 @@ def test_a_shuffle_that_lightning_divides_among_the_ranks_resumes(pin, path):
         return StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=DistributedSamplerWrapper(sampler, 2, 0))
 
     assert fit(make, path, 5) + fit(make, path, 1) + fit(make, path) == fit(make)
+
+
+@pytest.mark.parametrize("stop", [1, 3])
+def test_a_shuffle_whose_batches_show_no_rows_must_give_the_same_batch(pin, path, stop):
+    def noisy(items):
+        return (item | {"noise": torch.rand(4)} for item in decoding(items))
+
+    def through(order):
+        return lambda *_: StatefulLoader(
+            Through(lambda it: noisy(order(it)), Batches(pin, ["n"], batch_size=2)), None
+        )
+
+    before, after = through(lambda it: list(it)[::-1]), through(list)
+    assert_refused(before, after, path, stop, "other batches")
+    assert fit(before, path) == fit(before)[stop:]

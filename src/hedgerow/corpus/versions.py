@@ -58,7 +58,10 @@ def require(source: str, version: str, sign: str = "") -> None:
 def stat(path: str | os.PathLike[str], descriptor: int | None = None) -> os.stat_result:
     """Of a file, which may be open, as it was at first sight."""
     info = patiently(path, lambda: os.stat(path if descriptor is None else descriptor))
-    require(os.fspath(path), f"{info.st_ino} {info.st_size} {info.st_mtime_ns}")
+    require(name := os.fspath(path), f"{info.st_size} {info.st_mtime_ns}")
+    # Another file differs in both. FUSE may number one file anew, and a chmod moves its ctime.
+    if not any([note(name, str(info.st_ino), "inode"), note(name, str(info.st_ctime_ns), "ctime")]):
+        raise changed(name)
     return info
 
 

@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from operator import attrgetter
 from typing import NamedTuple
 from weakref import WeakSet
 
@@ -12,6 +13,8 @@ import torch.utils.data
 from hedgerow.torch.callers import calling_fetcher, calling_loader
 
 _MOST_WORKERS = 1024
+_POINTS_KEPT = 64
+"""The rank may choose more before a worker has begun its pass."""
 
 
 class Point(NamedTuple):
@@ -35,7 +38,7 @@ class Cursor:
         cursors.add(self)
 
     def _allocate(self, point: Point, layout: tuple[int, int]) -> None:
-        self._latest = torch.zeros(3, dtype=torch.int64).share_memory_()
+        self._points = torch.zeros(_POINTS_KEPT, 3, dtype=torch.int64).share_memory_()
         self._layout = torch.zeros(2, 2, dtype=torch.int64).share_memory_()
         # When the last point to be used was chosen, a name for the pass that used it, and the former by worker.
         self._used = torch.zeros(2 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
@@ -72,7 +75,8 @@ class Cursor:
 
     def move(self, epoch: int, start: int) -> None:
         self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
-        self._latest.numpy()[:] = self._point
+        points = self._points.numpy()
+        points[points[:, 2].argmin()] = self._point
         self._is_the_ranks = torch.utils.data.get_worker_info() is None
 
     @contextmanager
@@ -83,16 +87,16 @@ class Cursor:
         """
         info = torch.utils.data.get_worker_info()
         worker, name = (info.id, briefed or info.seed - info.id) if info else (0, -1)
-        # A worker may be slow to start, so its first pass is the one that was next when it was made.
-        # But if it has been briefed for a later one by now, it speaks for that.
-        latest = Point(*self._latest.tolist())
-        is_current = self._persisted or (self._is_the_ranks and latest.chosen <= briefed)
-        point = latest if is_current else self._point
-        self._persisted = info is not None
-        used = self._used.numpy()
         # A wrapper may begin the dataset again within one pass of a worker.
         fetcher = calling_fetcher() if info else None
         is_again, self._last = info is not None and self._last == (name, fetcher), (name, fetcher)
+        # A worker may be slow, so its point is the one that was next when it was briefed, or else when it was made.
+        points = sorted((Point(*each) for each in self._points.tolist() if each[2]), key=attrgetter("chosen"))
+        point = points[-1] if self._persisted else self._point
+        if briefed and self._is_the_ranks and not is_again:
+            point = next((each for each in reversed(points) if each.chosen <= briefed), point)
+        self._persisted = info is not None
+        used = self._used.numpy()
         if briefed and self._is_the_ranks:
             is_new = not is_again and point.chosen <= briefed
         else:

@@ -234,9 +234,9 @@ class MapDataset(_Filtered, Briefed, torch.utils.data.Dataset):  # type: ignore[
                 raise IndexError(f"there is no row {index} among {self._count}")
         positions = [int(index) % self._count for index in indexes]
         if may_feed_a_trainer() and (brief := self._brief()).position:
-            sampled = 0 if (given := sampled_indexes()) is None else checksum(given)
+            sampled = sampled_indexes()
             began = Pass(brief.position.epoch, 0, brief.caller.ranks, 0, False, 0, 0, self._rows)
-            self._note(brief, began._replace(is_moved=not sampled))
+            self._note(brief, began._replace(is_moved=sampled is None))
             tally().read(Read(self._rows, positions, sampled))
         rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
         return list(map(self._transform, rows)) if self._transform else rows

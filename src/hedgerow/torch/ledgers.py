@@ -18,7 +18,7 @@ from hedgerow.torch import resumes
 from hedgerow.torch.feeds import Feed
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.tallies import Tally
-from hedgerow.torch.witnesses import Witness
+from hedgerow.torch.witnesses import Witness, checksums, parts_of
 
 _MOST_REPEATED = 2
 """A loader that counts a batch only when the next is asked for has a state that is one behind."""
@@ -30,6 +30,8 @@ class Entry(NamedTuple):
     """Those of the loaders just before the batch, pickled since they may go on changing."""
     shuffles: list[torch.Tensor] | None = None
     """Those of `_generators`, as the pass began."""
+    contents: Callable[[], list[int]] = list
+    """If it may be shuffled, checksums of the batch's parts that the one before lacks. Augmentation may change some."""
 
 
 class Ledger:
@@ -41,6 +43,7 @@ class Ledger:
         self._is_first = True
         self._watched: Any = None
         self._shuffles: list[torch.Tensor] = []
+        self._last_batch: list[object] = []
         self._again: Mark | None = None
         self._witness = Witness()
         self.parts: list[tuple[int, int | None]] = []
@@ -75,11 +78,15 @@ class Ledger:
             "mark": mark.plain(),
             "states": states and pickle.loads(states),
             "shuffles": self._trained.shuffles,
+            "contents": self._trained.contents(),
         }
 
     def load(self, saved: dict[str, Any]) -> None:
         self._trained = Entry(
-            Mark.saved(saved["mark"]), saved["states"] and pickle.dumps(saved["states"]), saved["shuffles"]
+            Mark.saved(saved["mark"]),
+            saved["states"] and pickle.dumps(saved["states"]),
+            saved["shuffles"],
+            saved["contents"].copy,
         )
 
     def start(self) -> None:
@@ -152,28 +159,28 @@ class Ledger:
         is_watched = hasattr(self._watched, "_was")
         return bool(self.is_inside and self._trained.states and is_watched and self._has_states())
 
-    def _begin(self, begin: Callable[[], object], fetch: Callable[[], object]) -> None:
+    def _begin(self, begin: Callable[[], object], fetch: Callable[[], Any]) -> None:
         self._settle()
         self._ahead.clear()
         self._feed.tally, self._witness = Tally(), Witness()
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
         generators = list(_generators(self._watched.flattened))
-        if self.is_replayed:
-            for generator, state in zip(generators, self._trained.shuffles or (), strict=False):
-                generator.set_state(state.cpu())
-        self._shuffles = [generator.get_state() for generator in generators]
         if not self.is_replayed:
+            self._shuffles = [generator.get_state() for generator in generators]
             begin()
             return
         self._watched._load_state_dicts(self.saved()["states"])
+        self._shuffles = self._trained.shuffles or []
         # Before a pass's first batch, a state may still be that of the last pass's end.
         for _ in range(1 + self.mark.is_first):
+            for generator, state in zip(generators, self._shuffles, strict=False):
+                generator.set_state(state.cpu())
             begin()
             if self._repeats(fetch):
                 return
         raise InvalidInput(resumes.NOT_REPEATED)
 
-    def _repeats(self, fetch: Callable[[], object]) -> bool:
+    def _repeats(self, fetch: Callable[[], Any]) -> bool:
         """The checkpoint has the first rank's mark, so that one decides for all."""
         again, trainer = Mark(0, [], {}, {}, {}), self._feed.trainer
         for _ in range(_MOST_REPEATED):
@@ -182,12 +189,14 @@ class Ledger:
                 batch = fetch()
                 again = self._after(again, batch)
                 is_same = self.mark.is_repeated_by(again, batch)
+                if is_same and (contents := self._trained.contents()):
+                    is_same = not checksums(parts_of(batch[0])).isdisjoint(contents)
             if trainer.strategy.broadcast(is_same):
                 self._again = again
                 return True
         return False
 
-    def _fetch(self, fetch: Callable[[], object]) -> object:
+    def _fetch(self, fetch: Callable[[], Any]) -> object:
         self._settle()
         is_wanted = (self._is_ours() or not self._trained.mark.number) and self._has_states()
         states = _pickled(self._watched) if is_wanted else None
@@ -198,7 +207,11 @@ class Ledger:
             raise
         last = (self._ahead[-1] if self._ahead else self._trained).mark
         last, self._again = last.resumed_as(self._again) if self._again else last, None
-        self._ahead.append(Entry(self._after(last, batch), states, self._shuffles))
+        mark, before = self._after(last, batch), self._last_batch
+        self._last_batch = parts = parts_of(batch[0]) if states and mark.may_be_shuffled() else []
+        self._ahead.append(
+            Entry(mark, states, self._shuffles, lambda: sorted(checksums(parts) - checksums(before)))
+        )
         self._is_first = False
         return batch
 

@@ -26,6 +26,8 @@ class Place(NamedTuple):
     """Whether it was last read in an earlier epoch of the trainer's."""
     shown: tuple[int, int] | None = None
     """Its bounds, if the batches' rows show them."""
+    taken: int = 0
+    """How many items were read for the latest batch."""
 
     def bounds(self) -> tuple[int, int]:
         """How many items a resume must skip to repeat none, and may skip to lose none."""
@@ -54,8 +56,8 @@ class Mark(NamedTuple):
     places: list[Place]
     rows: dict[int, list[int]]
     """Those that each indexed dataset gave for this batch."""
-    sampled: dict[int, int]
-    """For those under a sampler, a checksum of its indexes."""
+    sampled: dict[int, list[int]]
+    """For those under a sampler, its indexes."""
     walks: dict[int, int]
     """The last row that was looked up in each, if this pass has read it upwards from its first."""
     is_first: bool = False
@@ -80,7 +82,7 @@ class Mark(NamedTuple):
         reads = () if tally.is_aside else tally.reads
         for read in reads:
             rows.setdefault(read.identity, []).extend(read.rows)
-        sampled = {read.identity: read.sampled for read in reads if read.sampled}
+        sampled = {read.identity: read.sampled for read in reads if read.sampled is not None}
         walks = dict.fromkeys(_from_the_start(rows) - sampled.keys(), 0) if is_first else self.walks
         paths = {name: [last, *rows.get(name, ())] for name, last in walks.items()}
         walks = {name: path[-1] for name, path in paths.items() if path == sorted(path)}
@@ -102,7 +104,9 @@ class Mark(NamedTuple):
             )
             lead = _ANY if tally.is_aside else 0 if stream in known else count - stream.batch_size
             items = [count if at == worker else each for at, each in enumerate(place.items)]
-            moved[stream] = Place(stream, items, max(lead, place.lead), place.since)
+            moved[stream] = Place(
+                stream, items, max(lead, place.lead), place.since, taken=count - place.items[worker]
+            )
         latest = {stream[:3]: place for stream, place in moved.items()}
         datasets = {stream[:2] for stream in moved}
 
@@ -110,7 +114,18 @@ class Mark(NamedTuple):
             is_earlier = place.is_old or place.stream.serial < 0
             return place.stream[:2] in datasets if is_earlier else place.stream[:3] in latest
 
-        return [*(place for place in self.places if not is_replaced(place)), *latest.values()][-_MOST_PLACES:]
+        return [
+            *(place._replace(taken=0) for place in self.places if not is_replaced(place)),
+            *latest.values(),
+        ][-_MOST_PLACES:]
+
+    def may_be_shuffled(self) -> bool:
+        """Whether a wrapper keeps a buffer, so that only the batch itself can show which rows it has."""
+        return not self.shows and any(
+            self.is_first or place.lead + place.stream.batch_size > 1.5 * place.taken
+            for place in self.places
+            if 0 < place.lead < _ANY and not place.is_old
+        )
 
     def is_begun_again_by(self, later: "Mark") -> bool:
         """Whether a wrapper walks through an indexed dataset by itself, and is back at the start."""
@@ -132,7 +147,8 @@ class Mark(NamedTuple):
             return False
         pairs = [(rows, again.rows.get(name, [])) for name, rows in self.rows.items()]
         if self.sampled:
-            return any(set(rows) & set(others) for rows, others in pairs)
+            chosen = min(max(map(len, self.sampled.values())), sum(len(set(rows)) for rows, _ in pairs))
+            return sum(len(set(rows) & set(others)) for rows, others in pairs) >= max(chosen, 1)
         return bool(places) or not pairs or any(rows == others[-len(rows) :] for rows, others in pairs)
 
     def resumed_as(self, again: "Mark") -> "Mark":

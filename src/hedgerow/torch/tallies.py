@@ -32,8 +32,8 @@ class Read(NamedTuple):
 
     identity: int
     rows: list[int]
-    sampled: int
-    """A checksum of the indexes that a loader's sampler gave, or 0 if the program looked the rows up."""
+    sampled: list[int] | None
+    """The indexes that a loader's sampler gave, or None if the program looked the rows up."""
 
 
 class Shown(NamedTuple):

@@ -5,10 +5,16 @@ They do if the wrapper keeps `id`, or another column of whole numbers that diffe
 
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 
+import numpy as np
 import torch
+from xxhash import xxh3_64_intdigest
 
+from hedgerow.torch.positions import checksum
 from hedgerow.torch.tallies import MOST_SHOWN, Shown, Stream, Tally
+
+_Plain = str | bytes | int | float
 
 
 def shown_by(item: object) -> tuple[str, list[object]] | None:
@@ -39,6 +45,34 @@ def _values(cell: object) -> Iterator[object]:
     elif isinstance(cell, torch.Tensor) and cell.dtype in (torch.int32, torch.int64):
         is_plain = cell.is_cpu and cell.layout == torch.strided and not cell.is_nested
         yield from cell.flatten().tolist() if is_plain and cell.numel() <= MOST_SHOWN else ()
+
+
+def parts_of(batch: object) -> list[object]:
+    """Its tensors, arrays and lists of plain values."""
+    if isinstance(batch, torch.Tensor | np.ndarray | _Plain):
+        return [batch]
+    each = (
+        list(batch.values())
+        if isinstance(batch, Mapping)
+        else batch
+        if isinstance(batch, list | tuple)
+        else []
+    )
+    if each is batch and all(isinstance(part, _Plain) for part in each):
+        return [tuple(each)]
+    return [inner for part in each for inner in parts_of(part)]
+
+
+def checksums(parts: list[object]) -> set[int]:
+    found = set[int]()
+    for number, part in enumerate(parts):
+        with suppress(RuntimeError, TypeError):  # A sparse or nested tensor has no such bytes.
+            if isinstance(part, torch.Tensor):
+                part = part.detach().cpu().contiguous().flatten().view(torch.uint8).numpy()
+            found.add(
+                checksum(number, xxh3_64_intdigest(part.tobytes()) if isinstance(part, np.ndarray) else part)
+            )
+    return found
 
 
 class Witness:
