@@ -2,8 +2,10 @@
 
 import asyncio
 import errno
+import shutil
 
 import numpy as np
+import pytest
 from replica_world import SMALL_PIECES, simulate
 from test_restarts import NO_SCRUB, put, restart, with_and_without
 from test_traps_of_moves import FIVE, filled
@@ -138,6 +140,25 @@ def test_a_node_that_lost_objects_says_so_until_it_is_whole_however_often_it_sta
             assert [it.disk.progress().has_kept_its_disk for it in (b, c)] == [False, True]
         a.start()
         await world.until(lambda: b.disk.progress().has_kept_its_disk)
+
+    simulate(0, "a b c", story)
+
+
+@pytest.mark.parametrize("listed_epoch", [1, 2])
+def test_a_disk_from_before_receipts_has_lost_nothing_if_it_has_the_epochs_that_it_listed(listed_epoch):
+    async def story(world):
+        await filled(world)
+        world.watch, a = lambda: None, world.machines["a"]
+        for machine in world.machines.values():
+            await machine.crash()
+        for folder in a.disk.notes, a.disk.objects.path / "changed":
+            shutil.rmtree(folder)
+        (a.disk.notes / "catalog").mkdir(parents=True)
+        (a.disk.notes / f"catalog/{listed_epoch:08}").touch()
+        (a.disk.notes / "whole").touch()
+        a.start()
+        await world.until(lambda: a.disk.progress().version)
+        assert a.disk.progress().has_kept_its_disk == (listed_epoch == 1)
 
     simulate(0, "a b c", story)
 

@@ -11,6 +11,7 @@ from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Machine
 from hedgerow.cluster.map.room import Room
 from hedgerow.cluster.map.safety import Condition
+from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.steward import Steward
 from hedgerow.errors import Unavailable
 
@@ -174,13 +175,16 @@ def test_a_voter_without_storage_gets_its_vote_back_and_so_does_its_successor():
 
 
 @pytest.mark.parametrize("history", ["upgraded", "upgraded and grown", "asked for", "born so", "three zones"])
-def test_only_the_five_default_zones_that_an_earlier_upgrade_kept_are_parted(history):
-    dealt = 3 if history == "three zones" else 5
-    first = map_of(cluster_file(7, extra=lambda at: f'zone = "zone{at % dealt + 1}"'), declared=True)
-    map = changes.coded_from_the_start(first) if history == "born so" else settled(changes.reshaped(first))
+def test_only_the_five_default_zones_that_an_earlier_upgrade_kept_are_parted(history, tmp_path):
+    dealt, top = 3 if history == "three zones" else 5, "keep_zones = true" * (history == "asked for")
+    cluster = cluster_file(7, f'data = "{tmp_path}"\n{top}', lambda at: f'zone = "zone{at % dealt + 1}"')
+    map = settled(changes.reshaped(map_of(cluster, declared=True)))
+    if history != "born so":
+        (tmp_path / "repair").mkdir()
+        (tmp_path / "repair/whole").touch()
     if history == "upgraded and grown":
         map = settled(changes.reshaped(map, [Machine("m7+a", "m7", "m7", 7400, "zone3")]))
-    world = World(map, keeps_zones=history == "asked for")
+    world = World(map, keeps_zones=last_file.keeps_zones(cluster, cluster.nodes[0]))
     world.after(1)
     is_parted = history.startswith("upgraded")
     assert len(set(world.live.map.zones().values())) == (len(map.machines) if is_parted else dealt)

@@ -51,8 +51,7 @@ def without_default_zones(map: Map) -> Map:
     """The same version, but undeclared if an upgrade by 0.7.0 took its zones for a choice. They are then parted."""
     founders = [it.zone for it in map.machines if it.storage and "+" not in it.id]
     are_own = any(it.is_for_journal or it.zone not in founders for it in map.machines)
-    was_born_coded = map.layouts[0].since == 1 and map.layouts[0].k > 1
-    is_mistaken = are_former_defaults(founders) and not (are_own or was_born_coded)
+    is_mistaken = are_former_defaults(founders) and not are_own
     return replace(map, zones_are_declared=False) if is_mistaken else map
 
 

@@ -42,6 +42,7 @@ from hedgerow.cluster.node.identity import (
 )
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.map_copies import connect, follow_supervisor
+from hedgerow.cluster.node.migration.last_file import keeps_zones
 from hedgerow.cluster.node.reach import Prober
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.node.steward import Steward
@@ -139,7 +140,7 @@ async def run_home(
         survey.is_well,
         survey.conditions,
         dead_seconds,
-        cluster.asks_for_its_zones,
+        keeps_zones(cluster, me),
     )
 
     async def logged() -> int:

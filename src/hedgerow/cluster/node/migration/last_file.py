@@ -1,5 +1,6 @@
 """The first map is made from the cluster file, so that must still say where an earlier release put the objects."""
 
+import os
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,8 @@ from xxhash import xxh3_64_hexdigest
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput
 
+_WHOLE = "repair/whole"
+"""Only releases before 0.7.0 wrote it."""
 _NOTE = "machines.json"
 NOTES = _NOTE, "newcomer"
 """What 0.6.0 kept about changes of machines."""
@@ -19,7 +22,7 @@ class _Note(msgspec.Struct):
 
 def require_unchanged(cluster: Cluster, me: Node) -> None:
     """Raise unless the file has the storage nodes with which this one was last whole."""
-    whole = Path(me.data, "repair", "whole")
+    whole = Path(me.data, _WHOLE)
     if not whole.exists() or not (me.storage or _had_storage(cluster, me)):
         return
     placed = sorted((it.zone, it.name, it.retire) for it in cluster.nodes if it.storage)
@@ -28,6 +31,11 @@ def require_unchanged(cluster: Cluster, me: Node) -> None:
             f"{me.name} was last whole with other storage nodes than the cluster file has. Put that file back, "
             f"and change the machines after the upgrade. If this disk is only old, delete {whole}"
         )
+
+
+def keeps_zones(cluster: Cluster, me: Node) -> bool:
+    """False if they may have been an earlier release's defaults, however the map calls them."""
+    return cluster.asks_for_its_zones or not os.path.exists(Path(me.data, _WHOLE))
 
 
 def _had_storage(cluster: Cluster, me: Node) -> bool:

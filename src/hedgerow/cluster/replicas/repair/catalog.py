@@ -189,7 +189,7 @@ class Catalog:
 
     def _begin(self) -> CatalogFile:
         self._disk.want_vanished()
-        if self._disk.wanted() or not self._changes.receipts():
+        if self._disk.wanted() or not (self._changes.receipts() or self._was_whole_before_receipts()):
             (self._disk.notes / EMPTIED).touch()
         own_files.remove(self._disk.notes / "catalog", EPOCH)  # These two are of earlier releases.
         (self._disk.notes / "feed").unlink(missing_ok=True)
@@ -197,6 +197,12 @@ class Catalog:
         sync_folder(self._disk.notes.parent)
         file.watch(self._disk.objects.list_epochs())
         return file
+
+    def _was_whole_before_receipts(self) -> bool:
+        """Releases up to 0.4.0 left none."""
+        listed = {int(it.name, 16) for it in own_files.files(self._disk.notes / "catalog", EPOCH)}
+        was_whole = (self._disk.notes / "whole").exists()
+        return was_whole and bool(listed) and listed.issubset(self._disk.objects.list_epochs())
 
     def _take_notes(self, epochs: list[int]) -> None:
         """In this order, the saved catalog's receipt is with the objects at every moment."""
