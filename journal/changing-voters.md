@@ -32,9 +32,13 @@ It therefore lacks races within an election. `journal_model.py` has those, but o
 | `vvvaa va 2 s` | 141,033 | None |
 | `vvvvl "" 3 s` | 123,436 | None |
 | `vvvval va 2 s` | 101,343 | None |
-| `vval va 2 seo` | 386,117 | None |
+| `vval va 2 seo` | 388,404 | None |
+| `vvvaa va 1 l`, and `ls` | 26,828,778, and 28,156,718 | None |
+| `vvvaa v 1 l`, and `lfs` | 3,687,193, and 4,556,259 | None |
+| `vvvaa va 2 e`, and `o` | 700,327, and 903,964 | None |
+| `vvvaa n 2 l` | 128,254,940 | None |
 
-The first four ran before the second rule below was added. Two members away with lost elections did not finish in 40 s.
+Two members away with lost elections are too many states for Python, and PyPy did not get far on a busy core. So the last four rows are from `experiments/voter_model.cpp`. It counts the same states as Python in the five other rows that we compared. Two more terms with lost elections, after both are away, were not tried.
 
 We had thought any single step safe. The model showed two more rules, which 2,000 storms had not:
 

@@ -17,13 +17,11 @@ salvage, and twice with kills during both the growth and the upgrade. None was r
 - As strict: `test_journal_simulation` and `test_late_away_marks`, whose planted bugs follow the code.
 - `away_model` and `voter_model` allow more cold starts, as the code does, and keep their invariants.
 - `test_voter_model` now searches past a reused term for its planted losses, which it still requires.
-- `test_changing_voters` is looser in one way: a storm with a planted bug may now fail to recover, or be stale, before
-  a later one shows the loss. Forgotten voters may be caught by a direct check, without a loss. It also has new cases.
+- `test_changing_voters` had become looser. Its first storm to fail must again show a loss, and forgotten voters have a story that ends in one.
 
 ## Leads
 
-- Run storms on the real `Files`.
-- A founder's journal from before a growth under 0.7.0 was set aside when it joined the running cluster. See whether
-  `status` then speaks of a stale store.
-- A stale founder that grows or is salvaged, and so has the greater `voters_term`.
-- Upgrades of one machine at a time, of releases before 0.7.0, and while a zone's vote passes.
+- Storms on the real `Files` found [an empty leader](bugs/outdated_founders_elected_an_empty_one.md).
+- A founder's journal from before a growth under 0.7.0 is not called stale unless it ran alone. A test now says so.
+- A stale founder that grows [misled the intact nodes](bugs/intact_nodes_served_a_stale_store_that_had_grown.md). One that is salvaged wins, as it should.
+- Not tried: upgrades of one machine at a time, of releases before 0.7.0, and while a zone's vote passes.

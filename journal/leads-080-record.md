@@ -24,9 +24,9 @@ The faults were kills, pauses, cuts, lost answers and packets, power cuts, wrong
 
 ## Leads
 
-- In two of the 224 histories, `log(id=)` listed one more commit than in the repeat. In one, `history` also swapped `current` and `equal` between equal writes. The cause was not traced.
+- In two of the 224 histories, `log(id=)` listed one more commit than in the repeat. In one, `history` also swapped `current` and `equal` between equal writes. One repeats on a folder, also with 0.7.0, if another branch has stored the same rows before. The extra commit is a merge that puts one equal write in place of another, and no content differs. The other did not repeat.
 - The architecture says that large work holds others back for 2 s at most, and then that the leader's node takes as long as it needs. By reading, the second is true. It was not measured.
-- By reading, `log(until=)` with a future time returns at once, and later commits land within it.
-- By reading, a delete can be a needless `NotMerged` if its only holder is forked and deleted during the walk of `holdings`.
-- By reading, a ref named by 16 to 49 digits of a commit's id hides that prefix.
+- By reading, `log(until=)` with a future time returns at once, and later commits land within it. It covers only the time that has passed, as a log with no `until` does.
+- By reading, a delete can be a needless `NotMerged` if its only holder is forked and deleted during the walk of `holdings`. A second reading found no way: the refs are listed in one scan, and the fork keeps the old head from being collected.
+- By reading, a ref named by 16 to 49 digits of a commit's id hides that prefix. A name comes first, as in Git, and the whole id always works.
 - Not judged: how soon garbage goes, audio being stored once, expiring tokens, parked refs, buckets, and all timings.
