@@ -51,6 +51,7 @@ Each account says whether it is still open.
 - `x in [1e30, 1.234567890123456789e-50]` is now refused.
 - An interrupted filter in a folder prints "Task exception was never retrieved".
 - A list of two `StatefulDataLoader`s is refused a resume from an epoch's last step.
+- After the fix of the shuffle, a wrapper that shuffles six rows at a time, in batches of plain lists without `id`, still resumed wrongly in one run. The cause was not traced.
 
 ## Not tried
 
