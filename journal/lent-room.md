@@ -13,6 +13,8 @@ What the argument needed:
 
 - The first connection truncates the WAL's index. So the lender holds a user's lock on it, and zeroes it, which makes SQLite recover as usual.
 - A WAL that a crash left is copied into the spare, and synced, before the spare takes its name. The rest is zeroed, or a WAL that was put back could continue into the commits of an earlier loan.
+- Readers of a copy tell WALs apart by their headers. We first lent zeros, which [lost writes](bugs/reader_of_a_nearly_full_folder_misses_saved_writes.md), so it is random.
+- The end of the last loan is synced before the spare is overwritten.
 - A process whose refs were replaced may still write to the spares. Its lock on the index shows that. A count of links shows `cp -al`.
 - A process that meets a full disk closes the refs, so that its next try can be the first to open them.
 

@@ -7,7 +7,7 @@ import random
 import shutil
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -93,6 +93,24 @@ def test_writers_may_be_killed_at_any_step_while_the_disk_fills_and_empties(main
     assert loans > 40 and 40 < len(confirmed) < 100
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_reader_that_keeps_its_copy_misses_no_commit(main, monkeypatch, seed):
+    chance, refs, confirmed = random.Random(seed), SqliteRefs(main), {"first"}
+    with closing(SqliteCopy(main, _CLOCK_PAGE, is_local=True)) as copy:
+        for key in map(str, range(150)):
+            monkeypatch.setattr(sqlite_room, "_FULL_BYTES", math.inf if chance.random() < 0.9 else 0)
+            for step in chance.choices(["commit", "reopen", "reopen", "close"], k=3):
+                if step == "commit":
+                    asyncio.run(refs.commit({}, {key: b""}))
+                    confirmed.add(key)
+                    continue
+                refs.disconnect()
+                if step == "reopen":
+                    asyncio.run(refs.get(key))
+            assert {key for (key,) in copy.current().execute("SELECT key FROM refs")} == confirmed
+    refs.disconnect()
+
+
 def test_a_wal_that_is_put_back_gains_no_commit_from_an_earlier_loan(main, tmp_path):
     with opened(main) as commit:
         commit("saved")
@@ -104,6 +122,13 @@ def test_a_wal_that_is_put_back_gains_no_commit_from_an_earlier_loan(main, tmp_p
     assert is_lent(main)
     refs.disconnect()
     assert keys(main) == {"first", "saved"}
+
+
+def test_the_end_of_a_loan_is_durable_before_its_wal_is_overwritten(main, monkeypatch):
+    assert put(main, "lent")
+    old, synced_beside = (spare := main.parent / "writer/room-for-log").read_bytes(), []
+    monkeypatch.setattr(sqlite_room, "sync_folder", lambda it: synced_beside.append((it, spare.read_bytes())))
+    assert put(main, "lent again") and (main.parent, old) in synced_beside
 
 
 def test_nothing_is_lent_that_the_user_of_replaced_refs_still_has(main, tmp_path):

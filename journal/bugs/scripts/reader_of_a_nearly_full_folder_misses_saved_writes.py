@@ -4,7 +4,6 @@ It mounts a tmpfs in a namespace of its own. --control leaves the disk with room
 With --writes the guest is another host, by bindfs. It then makes a branch, which loses the owner's writes.
 """
 
-import os
 import shutil
 import subprocess
 import sys
@@ -39,7 +38,8 @@ def reader(disk):
 
 def ask(process, branch=""):
     print(branch, file=process.stdin, flush=True)
-    assert (answer := process.stdout.readline().strip())
+    answer = process.stdout.readline().strip()
+    assert answer
     return answer
 
 

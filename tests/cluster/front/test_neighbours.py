@@ -90,7 +90,7 @@ class Lab:
 
 @pytest.fixture
 def lab(tmp_path, monkeypatch):
-    async def caller(token):
+    async def caller(token, calls_the_refs):
         return Caller(token, "admin")
 
     @asynccontextmanager

@@ -43,9 +43,10 @@ def lend_if_full(main: Path) -> int | None:
             # The users of a database that has been replaced may still have them.
             if not byte_locks.try_lock(new_index.fileno(), layout.INDEX_USERS):
                 return None
+            sync_folder(wal.parent)  # Or a power cut could bring back the last loan, half overwritten.
             _overwrite(new_index, b"")
             if not _is_at(new_wal, wal):
-                _overwrite(new_wal, wal.read_bytes() if wal.exists() else b"")
+                _overwrite(new_wal, _with_a_header(wal.read_bytes() if wal.exists() else b""))
             os.replace(new_index.name, index)
             os.replace(new_wal.name, wal)
         except OSError:
@@ -75,6 +76,11 @@ def _draft(spare: Path, place: Path, main: Path) -> Iterator[BinaryIO]:
 
 def _is_at(file: BinaryIO, place: Path) -> bool:
     return place.exists() and os.path.samestat(os.fstat(file.fileno()), place.stat())
+
+
+def _with_a_header(wal: bytes) -> bytes:
+    """A reader of a copy takes an unchanged header to mean an unchanged main file. SQLite ignores a made-up one."""
+    return wal if len(wal) >= layout.WAL_HEADER_BYTES else b"\0" + os.urandom(layout.WAL_HEADER_BYTES - 1)
 
 
 def _overwrite(file: BinaryIO, content: bytes) -> None:
