@@ -1,0 +1,12 @@
+# A sound stateful resume is refused for random draws
+
+A model that tested the new rule for resuming found this. It is a regression: 0.7.0 resumes both loaders exactly.
+
+A loader with a state of its own should go on at the next batch. Two kinds of `StatefulDataLoader` whose states are right now raise "the loader's state leads to other batches" at every step inside an epoch:
+
+- A dataset whose item is a row of a `MapDataset` that it draws at random, such as any clip of speaker n. So does one that takes only its noise from a `MapDataset`. The sampler's indexes repeat, but `Mark.is_repeated_by` demands the same rows too.
+- A wrapper of an `IterableDataset` without `id`, whose `transform` adds a random whole number, such as a crop's length. `shown_by` sees the item after `transform`, and takes that number for the row's name.
+
+[The script](scripts/sound_stateful_resume_is_refused_for_random_draws.py) shows both.
+
+**Open.**
