@@ -11,6 +11,7 @@ from contextlib import closing, contextmanager
 
 import pytest
 
+from hedgerow.errors import Unavailable
 from hedgerow.storage.folder_refs import sqlite_room
 from hedgerow.storage.folder_refs.sqlite import _CLOCK_PAGE, SqliteRefs
 from hedgerow.storage.folder_refs.sqlite_copy import SqliteCopy
@@ -145,3 +146,25 @@ def test_nothing_is_lent_that_the_user_of_replaced_refs_still_has(main, tmp_path
 def test_nor_what_another_folder_has_too(main, tmp_path):
     shutil.copytree(main.parent / "writer", tmp_path / "other", copy_function=os.link)
     assert not put(main, "new")
+
+
+HINDRANCES = {
+    "none": lambda spare: None,
+    "absent": os.unlink,
+    "smaller than the WAL": lambda spare: os.truncate(spare, 100),
+    "other rights": lambda spare: spare.chmod(0o606),
+    "another folder's too": lambda spare: os.link(spare, f"{spare}-elsewhere"),
+}
+
+
+@pytest.mark.parametrize("hindrance", HINDRANCES)
+def test_a_refused_write_closes_the_refs_only_if_a_loan_can_open_them_again(main, monkeypatch, hindrance):
+    monkeypatch.setattr(sqlite_room, "_FULL_BYTES", 0)
+    monkeypatch.setattr(sqlite_room, "file_system", lambda _: "ext4")
+    asyncio.run((refs := SqliteRefs(main)).commit({}, {"second": b""}))
+    HINDRANCES[hindrance](main.parent / "writer/room-for-log")
+    refs._database._connection.execute("PRAGMA max_page_count = 1").fetchall()
+    with pytest.raises(Unavailable, match="full"):
+        asyncio.run(refs.commit({}, {"large": bytes(100_000)}))
+    assert (refs._database is None) == (hindrance == "none")
+    refs.disconnect()

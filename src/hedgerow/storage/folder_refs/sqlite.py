@@ -19,7 +19,7 @@ from typing import TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.storage import rights, stalls
-from hedgerow.storage.folder_refs import sqlite_commits
+from hedgerow.storage.folder_refs import sqlite_commits, sqlite_room
 from hedgerow.storage.folder_refs.sqlite_copy import SqliteCopy
 from hedgerow.storage.folder_refs.sqlite_files import WAIT_SECONDS, Database
 from hedgerow.storage.folder_refs.turns import Passing, Turn, Turns
@@ -132,7 +132,7 @@ class SqliteRefs:
                     return work()
                 except (sqlite3.OperationalError, OSError) as error:
                     is_full = (code := getattr(error, "sqlite_errorcode", 0)) == sqlite3.SQLITE_IOERR_SHMSIZE
-                    if (is_full or code == sqlite3.SQLITE_FULL) and self._turns.is_local:
+                    if (is_full or code == sqlite3.SQLITE_FULL) and self._could_be_lent_room():
                         self.disconnect()  # Only the first to open the files can give them room.
                     raise Unavailable(f"{self._path}: {'the disk is full' if is_full else error}") from error
                 except sqlite3.DatabaseError as error:
@@ -151,6 +151,9 @@ class SqliteRefs:
                 if time.monotonic() > deadline:
                     raise
             await asyncio.sleep(_PASSING_SECONDS)
+
+    def _could_be_lent_room(self) -> bool:
+        return self._turns.is_local and sqlite_room.could_lend(self._turns.main_file(self._turn))
 
     def _write(self, work: Callable[[sqlite3.Connection], T]) -> T:
         if self._database and (self._turns.is_linked(self._turn) or not self._turns.is_held(self._turn)):

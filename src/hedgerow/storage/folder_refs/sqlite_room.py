@@ -6,14 +6,16 @@ lent by a hard link, so they come back when SQLite deletes its names. Nothing ma
 
 import os
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from hedgerow.storage import byte_locks, rights
 from hedgerow.storage.folder_refs import sqlite_layout as layout
+from hedgerow.storage.mounts import file_system
 from hedgerow.storage.syncing import sync_folder
 
+_COPYING_ON_WRITE = {"apfs", "bcachefs", "btrfs", "f2fs", "zfs"}
 _INDEX_BYTES = 32 << 10
 _FULL_BYTES = 24 << 20
 """They are lent if less is free. That is more than a ballast which was just given up can leave."""
@@ -45,7 +47,7 @@ def lend_if_full(main: Path) -> int | None:
                 return None
             sync_folder(wal.parent)  # Or a power cut could bring back the last loan, half overwritten.
             _overwrite(new_index, b"")
-            if not _is_at(new_wal, wal):
+            if not _is_at(os.fstat(new_wal.fileno()), wal):
                 _overwrite(new_wal, _with_a_header(wal.read_bytes() if wal.exists() else b""))
             os.replace(new_index.name, index)
             os.replace(new_wal.name, wal)
@@ -53,6 +55,22 @@ def lend_if_full(main: Path) -> int | None:
             return None
         sync_folder(wal.parent)
         return os.dup(new_index.fileno())
+
+
+def could_lend(main: Path) -> bool:
+    """Whether the database would open on a full disk, if it were closed now."""
+    _, wal, index = layout.files_of(main)
+    with suppress(OSError):
+        return file_system(main.parent) not in _COPYING_ON_WRITE and all(
+            _suits(found := spare.lstat(), 1, place, main) and found.st_size >= place.stat().st_size
+            for spare, place in zip(_spares(main), (index, wal), strict=True)
+        )
+    return False
+
+
+def _suits(spare: os.stat_result, own_names: int, place: Path, main: Path) -> bool:
+    names, model = own_names + _is_at(spare, place), main.stat()
+    return (spare.st_nlink, spare.st_mode, spare.st_gid) == (names, model.st_mode, model.st_gid)
 
 
 def _spares(main: Path) -> tuple[Path, Path]:
@@ -66,16 +84,15 @@ def _draft(spare: Path, place: Path, main: Path) -> Iterator[BinaryIO]:
     os.link(spare, draft, follow_symlinks=False)
     try:
         with open(draft, "r+b", 0, opener=lambda path, flags: os.open(path, flags | os.O_NOFOLLOW)) as file:
-            found, model, names = os.fstat(file.fileno()), main.stat(), 2 + _is_at(file, place)
-            if (found.st_nlink, found.st_mode, found.st_gid) != (names, model.st_mode, model.st_gid):
+            if not _suits(os.fstat(file.fileno()), 2, place, main):
                 raise PermissionError(f"{spare} is another folder's too, or has other rights than {main}")
             yield file
     finally:
         draft.unlink(missing_ok=True)
 
 
-def _is_at(file: BinaryIO, place: Path) -> bool:
-    return place.exists() and os.path.samestat(os.fstat(file.fileno()), place.stat())
+def _is_at(file: os.stat_result, place: Path) -> bool:
+    return place.exists() and os.path.samestat(file, place.stat())
 
 
 def _with_a_header(wal: bytes) -> bytes:
