@@ -1,6 +1,6 @@
 # Nodes exit if one's new address was another's until now
 
-A model that tested the matching of readdressed entries found this. **Open.**
+A model that tested the matching of readdressed entries found this.
 
 It breaks the promise that an address changes by editing every file and restarting those nodes.
 
@@ -9,3 +9,7 @@ It breaks the promise that an address changes by editing every file and restarti
 **The cause.** `entries.by_id` now prefers the address in the map, which is the old one, to the order. It gives D's entry to the third machine and E's to the first, so `own_entry` recognises neither. The match by order would have been right.
 
 The script is `scripts/nodes_exit_if_a_new_address_was_another_nodes.py`.
+
+**Fix.** A node whose own mark contradicts the addresses in the map matches by order.
+
+**Test.** `test_so_it_does_at_an_address_that_another_had_moved_to_before`.

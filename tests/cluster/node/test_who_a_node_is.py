@@ -49,6 +49,20 @@ def test_a_machine_with_no_name_keeps_its_folder_at_a_new_address(tmp_path, host
         assert admission.identify(admission.own_entry(after, host), moved).id == old.id
 
 
+@pytest.mark.parametrize("hosts", ["yxqd", "ayxd"])
+def test_so_it_does_at_an_address_that_another_had_moved_to_before(tmp_path, hosts):
+    before, map = grown(tmp_path)
+    for node, host in zip(before.nodes[1:3], "xy", strict=True):
+        map = changes.moved(map, node.id, host, node.ports["front"])
+    after = parse(tmp_path, hosts[:3], hosts[3])
+    for node, host in zip(before.nodes[:3], hosts, strict=False):
+        Folder(before, node).mark_joined()
+        (tmp_path / node.data / "map").write_bytes(map_copies._sealed(map))
+        assert (me := admission.own_entry(after, host)).id == node.id
+        if map.machine(node.id).host != host:
+            assert [it.host for it in LiveMap(after, me, map, None).nodes.values()] == list(hosts)
+
+
 def readdressed(folder):
     """All four have told the map of new addresses, and the first is retired."""
     cluster, map = grown(folder)

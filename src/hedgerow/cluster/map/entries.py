@@ -6,7 +6,7 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 
 
-def by_id(entries: Sequence[Node], map: Map) -> dict[str, Node]:
+def by_id(entries: Sequence[Node], map: Map, me: Node | None = None) -> dict[str, Node]:
     """An entry with no `name` goes by its host, so a new address gives it an id that the map lacks.
 
     It then stands for any machine that has told the map of that address. Failing that, it stands for one that the file
@@ -16,7 +16,11 @@ def by_id(entries: Sequence[Node], map: Map) -> dict[str, Node]:
     found = {it.id: it for it in entries}
     moved = [it for it in entries if it.name == it.host and not (map.machine(it.id) or map.named(it.name))]
     by_address = {(it.host, it.ports["front"]): it for it in moved}
+    living = {it.id for it in map.machines if it.stays}
     known = {it.id: there for it in map.machines if (there := by_address.get((it.host, it.port)))}
+    own = by_address.get((me.host, me.ports["front"])) if me and map.machine(me.id) else None
+    if me and own and any((id == me.id) != (entry == own) for id, entry in known.items() if id in living):
+        known = {}  # An address has passed from one machine to another, so those in the map mislead.
     moved = [it for it in moved if it not in known.values()]
     found = known | found
     for serial in {it.serial for it in moved}:

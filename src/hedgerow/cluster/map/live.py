@@ -155,7 +155,7 @@ class LiveMap:
 
     def _adopt(self, map: Map) -> None:
         """The map is set last, so that a thread finds a node for each id in the one that it has read."""
-        self._seeds = by_id(self._entries, map) | {self._me.id: self._me}
+        self._seeds = by_id(self._entries, map, self._me) | {self._me.id: self._me}
         self._all = {it.id: self._node(map, it) for it in map.machines}
         self.nodes = {it.id: self._all[it.id] for it in map.machines if it.state != "retired"}
         """By id, all but the retired."""

@@ -27,7 +27,7 @@ def own_entry(cluster: Cluster, name: str) -> Node:
     if (
         saved
         and (machine := saved.machine(marked or ""))
-        and by_id(cluster.nodes, saved).get(machine.id) is me
+        and by_id(cluster.nodes, saved, replace(me, id=machine.id)).get(machine.id) is me
     ):
         return replace(me, id=machine.id, name=machine.name) if machine.id != me.id else me
     is_alike = marked and me.name == me.host and marked.partition("+")[2] == me.serial
