@@ -47,6 +47,6 @@ The cost is 43 bytes in the cell for each repeat, and a cell is stored whole. Re
 
 ## What is left open
 
-- A list that is removed daily for a year would store some 30 GB for 10,000 ids. Rows' cells would have to be stored as links, as values' are.
-- If two branches remove the same row, unaware of each other, the revert of either brings it back where both are merged.
+- A list that is removed daily for a year would store some 30 GB for 10,000 ids. Three fixes were weighed, and none built. Links, as values have, need a new format. A coded column of the shared withdrawals saves little once the list grows.
+  Notes beside the cell, as in format 4, are ignored by 0.7.0, which may still write to the store, and a merge would store them in the cell again.
 - A row that format 4 imported after a removal counts as restored. Its side knew of the removal, and a merge of it into a protected branch takes the right to replace.

@@ -19,8 +19,8 @@ A model tried the changes of 0.8.0 on folders, with stores that 0.6.0 and 0.7.0 
 
 ## Leads
 
-- A TSV with one cell of `""` and one with quoted words now needs `--quoting` or `--no-quoting`. 0.7.0 imported it.
-- After remove, revert and the revert of the import, a copy's receiver frees the id or not, depending on copies made in between.
-- Where `--replace` gives no audio, a reverted row's times still refuse the line.
-- The witness takes either answer where a withdrawal may be renewed. No test builds MP4 fragments by hand any more.
+- A TSV with one cell of `""` and one with quoted words now needs `--quoting` or `--no-quoting`. 0.7.0 imported it. This repeats, and is meant: its quoting is unclear.
+- After remove, revert and the revert of the import, a copy's receiver frees the id or not, depending on copies made in between. This was not run again.
+- Where `--replace` gives no audio, a reverted row's times refused the line. A later try imported it.
+- The witness took either answer where a withdrawal may be renewed, and now demands one. No test builds MP4 fragments by hand any more.
 - Untried: clusters, buckets, replaced sources, subsets, and the cells of pandas and Polars.

@@ -12,3 +12,4 @@
 
 **It came back** with [generations](../a-generation-for-each-turn.md), on a shared mount: only the new generation got the trigger, and the old process went on with the file that it had open. The file that is left now gets it too.
 A process of 0.3.0 on *another* host shares no index, and sees no trigger, as under 0.6.0. Stop it before upgrading.
+With 0.3.0 itself on a second `bindfs` mount, a new object was gone within 150 s. It reads no page again that it has cached, so nothing in the file can stop it. That case is an expected failure.

@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 from lab import refused, table
 
+import hedgerow
 from hedgerow import Conflict
 
 
@@ -153,3 +154,17 @@ def test_a_replacement_is_one_revision_whether_or_not_it_is_typed(store, n, coun
     put(ahead, [3])
     for source, target in (store.snapshot(n.typed).id, n.untyped), (store.snapshot(n.untyped).id, n.typed):
         assert store.snapshot(store.merge(source, target).id).get(ids)["p/k"].to_pylist() == [[3]] * count
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="a refreshed value stores only its link")
+def test_so_is_one_that_enrich_makes(tmp_path):
+    def compute(branch, text, value, type):
+        store.branch(branch).import_rows({"id": ["a"], "text": [text]}, replace=True)
+        store.enrich(branch, "p", ["k"], lambda rows: {"id": rows["id"], "k": pa.array([value], type)})
+
+    (store := hedgerow.connect(tmp_path)).create_branch("main")
+    compute("main", "one", 1, pa.int64())
+    compute(store.create_branch("fork", "main").name, "two", None, pa.null())
+    compute("main", "two", None, pa.int64())
+    compute("main", "three", 3, pa.int64())
+    assert store.merge("fork", "main").added == 0

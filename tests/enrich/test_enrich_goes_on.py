@@ -4,10 +4,11 @@ import ctypes
 import subprocess
 import sys
 import threading
+from functools import partial
 
 import numpy as np
 import pytest
-from enrich_rig import assert_doubled, double, environment, ids, load, missing, once
+from enrich_rig import assert_doubled, double, environment, ids, is_spoiled_by_seven, load, missing, once
 from test_enrich_rules import JOB, Worker, World
 
 from hedgerow import EnrichmentFailed, NotFound, Unavailable
@@ -130,3 +131,12 @@ def test_calls_that_time_out_while_fn_runs_end_no_run(store, n, monkeypatch):
     monkeypatch.setattr(Session, "exchange", late)
     fn = once(lambda: (is_in_fn.set(), has_failed.wait(), is_in_fn.clear()))
     assert store.enrich(n.main, "p", ["y"], fn, batch_size=10).committed == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run meets that sample first")
+def test_reruns_from_python_get_past_a_sample_that_spoils_fn(embedded):
+    load(embedded, "main", 100)
+    for _ in range(4):
+        with pytest.raises(EnrichmentFailed):
+            embedded.enrich("main", "p", ["y"], partial(is_spoiled_by_seven, seen=set()), batch_size=4)
+    assert missing(embedded, "main") == ids(1, 7)
