@@ -41,6 +41,7 @@ class Routes:
         _, source = history[merge].parents
         merged = history[source].branch
         is_down = self._comes_from(history[merge].parents[0], merged)
+        is_down |= searched != merge and not self._comes_from(source, history[merge].branch)
         met, todo = history.line(merge) | history.line(searched) | (set() if is_down else {source}), [head]
         while todo:
             if (commit := todo.pop()) not in met and (cuts := brought & self._cell(commit).cuts):

@@ -41,9 +41,6 @@ def inquire(target: Target, folder: Path) -> list[str]:
         unknown = record.unanswered(calls)
         send([Request("result", request.ref, about=request.op_id or "") for request in unknown])
         send(unknown)
-        # A denial leaves its op id free, so this is a new try, which the model judges as it did the first.
-        denied = {call.request for call in calls if call.is_denied}
-        send([request for request in operations if request in denied][-REPLAYS:])
         send(list({call.request for call in calls if call.request.kind == "enrich"}))
         limit = max(GC_LIMIT_S, calls[-1].start - calls[0].start)  # A longer load leaves more to mark.
         collected = all(client.answers_within(Request("gc"), limit) for _ in range(2))
@@ -51,6 +48,7 @@ def inquire(target: Target, folder: Path) -> list[str]:
         while client.insist(Request("check")).unrepaired and time.monotonic() < deadline:
             time.sleep(1)
         send([Request("result", request.ref, about=request.op_id or "") for request in operations])
+        denied = {call.request for call in calls if call.is_denied}
         send(some([request for request in operations if request not in denied], REPLAYS))
 
         names = set(client.insist(Request("names", run)).names)

@@ -88,6 +88,16 @@ def test_a_job_that_reverts_its_merge_of_the_trunk_does_not_end_its_withdrawals(
         store.merge(n.job, n.main)
 
 
+def test_nor_does_one_that_was_merged_up_in_between(store, n, main, fork):
+    store.merge(n.main, fork(n.job, None).name)
+    main.remove(["a"])
+    down = store.merge(n.main, n.job)
+    store.merge(n.job, n.main)
+    store.revert(down.id, n.job)
+    with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
+        store.merge(n.job, n.main)
+
+
 def test_nor_does_the_revert_of_a_siblings_merge(store, n, fork):
     store.merge(fork(n.consent).remove(["a"]).id, fork(n.team).name)
     store.revert(store.merge(n.team, fork(n.job).name).id, n.job)

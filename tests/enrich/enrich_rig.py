@@ -137,6 +137,11 @@ def is_spoiled_by_seven(rows, seen=set()):  # noqa: B006
     return double(rows)
 
 
+def needs_two_rows_and_no_seven(rows):
+    assert len(rows) > 1 and 7 not in rows["x"].to_pylist()
+    return double(rows)
+
+
 def dies_below_five(rows):
     if min(rows["x"].to_pylist()) < 5:
         os.kill(os.getpid(), signal.SIGKILL)

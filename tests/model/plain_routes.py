@@ -27,7 +27,7 @@ def is_of_a_fork(merge):
 def reached_apart(head, merge, searched):
     """The commits that a head has other than through a merge, less the merged branch's own unless that is a trunk."""
     target, source = merge.parents
-    is_down = comes_from(target, source.line)
+    is_down = comes_from(target, source.line) or (searched is not merge and not is_of_a_fork(merge))
     stops = {*first_parents(merge), *first_parents(searched), *([] if is_down else [source])}
     return {each for each in behind(head, stops) if each.parents and (is_down or each.line != source.line)}
 

@@ -134,7 +134,7 @@ class Computer:
         out.parts.append(checked(result, given["id"], self._keys))
         self.streak, self._patience = {}, MAX_FAILURES_IN_A_ROW
         if self._known_good is None:
-            self._known_good = given.take([0])
+            self._known_good = given if self._on_spoiled else given.take([0])  # It may need several rows.
         return True
 
     def works_on_a_success(self) -> bool | None:

@@ -161,12 +161,20 @@ class _Worker:
         while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
             upcoming = pool.submit(self._load)
             computed = self._computer.compute(loaded.rows.select(self._columns))
+            self._die_if_unproven()
             result = key_types.joined(
                 self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
             )
             self._computed += len(result)
             self._order.progress(len(result), 0)
             pool.submit(self._save, loaded, computed, result).result()  # Signals land here, and not in it.
+
+    def _die_if_unproven(self) -> None:
+        """The first batch may have spoiled `fn`. A successor tries an earlier success before any batch."""
+        computer, order = self._computer, self._order
+        is_open = computer.broken and not (computer.unproven_stop or order.life.is_doubted)
+        if is_open and order.on_spoiled and computer.last_error:
+            order.on_spoiled(computer.last_error)
 
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""

@@ -20,6 +20,7 @@ async def held_apart(
     """Those of the commits with these times that the head reaches, other than through the merge or its source.
 
     The merged branch's own commits never count, unless it is a trunk that was merged down into its fork.
+    Once the revert is made, so that it is what is `searched`, any branch but a fork may be such a trunk.
     The first parents of `searched` are not followed. All else since those commits is read.
     """
     engine, wanted = attempt.engine, dict[Pointer, int]()
@@ -27,6 +28,7 @@ async def held_apart(
         return set()
     merged = await engine.commits.get(merge.parents[1])
     is_down = await lineage.comes_from(engine, merge.parents[0], merged.line)
+    is_down |= searched is not merge and not await lineage.comes_from(engine, merge.parents[1], merge.line)
     makers = await writers_of(attempt, np.array(times, np.int64) << POSITION_BITS)
     for time, commit in zip(times, makers, strict=True):
         if is_down or (await engine.commits.get(commit.id)).line != merged.line:
