@@ -185,6 +185,6 @@ CRAMPED = Method[None, list[Slots]]("home", "cramped")
 """Those of its shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")
 OFFER = Method[str, Offer]("index", "offer")
-RUNS = Method[None, list[Listed]]("home", "runs")
+RUNS = Method[None, list[Listed]]("home", "index_runs")
 READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
 """Not the index's process, which is answering for two while another copies its runs."""
