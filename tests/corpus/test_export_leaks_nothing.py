@@ -195,6 +195,10 @@ def test_a_part_that_cannot_be_cut_is_left_out(lab, format):
         ("मेरा नाम", "राम", "रा\u200dम"),
         ("明天王国", "王明", "王明"),
         ("I am", "Jos\u00e9", "Jose\u0301"),
+        ("من", "علی رضا", "علی\u200cرضا"),  # noqa: RUF001
+        ("I use", "Acme", "Acme\u2122"),
+        ("ben", "I\u015f\u0131k", "I\u015eIK"),
+        ("I am", "Jos\u00e9", "jose"),
         ("I am", "Ann", "\uff21\uff4e\uff4e"),
     ],
 )

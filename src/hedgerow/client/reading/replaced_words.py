@@ -123,13 +123,21 @@ def words_in(value: object) -> set[str]:
         value = str(value).removesuffix(".0")
     if not isinstance(value, str):
         return set()
-    text = unicodedata.normalize("NFKC", _JOINERS.sub("", value)).casefold()
+    plain = unicodedata.normalize("NFKC", _JOINERS.sub("", value)).casefold()
     joined = (
-        re.sub(r"\D", "", each) for each in _GROUPED_DIGITS.findall(text) if not _word().fullmatch(each)
+        re.sub(r"\D", "", each) for each in _GROUPED_DIGITS.findall(plain) if not _word().fullmatch(each)
     )
-    words = _word().findall(text) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
-    words += map("".join, pairwise(re.findall(f"[{_UNSPACED}]", text)))
+    words = _word().findall(plain) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
+    if not value.isascii():
+        words += (unicodedata.normalize("NFKC", each).casefold() for each in _word().findall(value))
+        words += [bare for each in words if (bare := _without_accents(each))]
+        words += map("".join, pairwise(re.findall(f"[{_UNSPACED}]", plain)))
     return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
+
+
+def _without_accents(word: str) -> str:
+    letters = unicodedata.normalize("NFD", word).replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")
+    return unicodedata.normalize("NFC", "".join(each for each in letters if not unicodedata.combining(each)))
 
 
 @cache
