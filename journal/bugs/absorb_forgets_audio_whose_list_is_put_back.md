@@ -8,4 +8,6 @@ Found by a model that tested the fixes of 0.8.0. It is new since 0.7.0.
 
 **Cause.** `absorbing._make_room` releases every segment that the index could not read, and `_set_aside` renames the branch. `absorbed.find` looks neither in the hidden branch's past nor in `damaged-audio/...`.
 
-**Open.**
+**Fixed for a lost commit:** readers also look in the branch that was set aside. **Open for a lost segment,** whose rows must be released before the branch takes a write. Without that, one lost segment stopped all absorbing for good.
+
+**Test.** `test_a_lost_list_that_is_put_back_serves_again_after_other_clips_were_absorbed`.

@@ -97,6 +97,22 @@ def test_and_is_absorbed_again(lab, tmp_path, n):
     assert set_aside
 
 
+GIVEN_UP = pytest.mark.xfail(strict=True, raises=hedgerow.SourceChanged, reason="its rows were released")
+
+
+@pytest.mark.parametrize("is_commit", [True, pytest.param(False, marks=GIVEN_UP)])
+def test_a_lost_list_that_is_put_back_serves_again_after_other_clips_were_absorbed(
+    lab, tmp_path, n, is_commit
+):
+    lab.load()
+    lab.store.pin(n.main, n.some, where="id == 'large'")
+    for copy in losses(lab, tmp_path, is_commit):
+        lab.run("link", "absorb", n.some, "--timeout", 20)
+        for name in objects(tmp_path / "store") - objects(copy):
+            shutil.copy(tmp_path / "store" / name, copy / name)
+        without_source(lab, "main")
+
+
 def test_a_merge_of_some_stored_clips_mends_their_lost_copy(lab, tmp_path, n):
     lab.load()
     rows = lab.at().get(["large"])

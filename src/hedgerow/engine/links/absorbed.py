@@ -30,6 +30,8 @@ from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.objects import Lost, Objects
 from hedgerow.util.tasks import map_limited
 
+SET_ASIDE = "damaged-audio"
+
 _Unreadable: TypeAlias = Callable[[Objects, Collection[str]], Awaitable[Mapping[str, Copies]]]
 
 
@@ -48,7 +50,9 @@ async def gather(engine: Engine, runs: Runs, count: int, types: Types) -> dict[s
     if not linked:
         return found
     rows = np.zeros(count, np.int64)
-    rows[list(linked)] = await find(engine, list(linked.values()))
+    for commit in await _heads(engine):
+        if wanted := {at: link for at, link in linked.items() if not rows[at]}:
+            rows[list(wanted)] = await find(engine, list(wanted.values()), commit)
     if rows.any():
         try:
             kept = await engine.segments.take(rows, {"payload": pa.binary()})
@@ -89,6 +93,19 @@ async def head(engine: Engine) -> str:
     """That of the hidden branch, or empty text if nothing was ever absorbed."""
     ref = ref_in((await directory.read(engine, [ABSORBED])).entries[ABSORBED])
     return ref.head if ref else ""
+
+
+async def _heads(engine: Engine) -> list[str]:
+    """Readers also use the branch that was set aside, in case what it lost is back. Nothing else may count on it."""
+    entries = (await directory.read(engine, [ABSORBED, SET_ASIDE])).entries
+    hidden, aside = (ref_in(entries[name]) for name in (ABSORBED, SET_ASIDE))
+    is_untouched = aside and aside.line == line_aside(aside.head)
+    return [ref.head for ref in (hidden, aside if is_untouched else None) if ref]
+
+
+def line_aside(head: str) -> str:
+    """It names the head, so that nothing which a user writes to that branch can pass for a link's audio."""
+    return f"{ABSORBED}\t{head}"
 
 
 async def find(engine: Engine, wanted: Sequence[bytes], at_head: str | None = None) -> I64:

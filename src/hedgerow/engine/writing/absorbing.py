@@ -18,11 +18,12 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.rows import arrays, gain_rows
 from hedgerow.engine.links import absorbed
+from hedgerow.engine.links.absorbed import SET_ASIDE
 from hedgerow.engine.operations.intake import take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perform
 from hedgerow.engine.payloads import uploads
 from hedgerow.engine.writing import writes
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.errors import AlreadyExists, InvalidInput, Unavailable
 from hedgerow.format import keyed_rows, links, payloads, records, segment
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, grouped
 from hedgerow.format.payloads import APART
@@ -30,8 +31,6 @@ from hedgerow.storage.copies import Copies
 from hedgerow.storage.objects import Lost, Objects
 from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
-
-_SET_ASIDE = "damaged-audio/"
 
 
 async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.Array) -> None:
@@ -73,8 +72,7 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
     except Lost:
         if await _can_be_read(engine, head):
             raise
-        name = _SET_ASIDE + head[-16:]
-        await run(lambda attempt: _set_aside(attempt, head, name), create, write, beside=[name])
+        await run(lambda attempt: _set_aside(attempt, head), create, write, beside=[SET_ASIDE])
 
 
 async def _can_be_read(engine: Engine, commit: str) -> bool:
@@ -86,15 +84,19 @@ async def _can_be_read(engine: Engine, commit: str) -> bool:
     return True
 
 
-async def _set_aside(attempt: Attempt, head: str, name: str) -> Outcome:
+async def _set_aside(attempt: Attempt, head: str) -> Outcome:
     """The hidden branch becomes an ordinary one, which keeps its audio from the collector until it is deleted."""
-    (ref, revision), (_, free) = attempt.ref(ABSORBED), attempt.ref(name)
+    (ref, revision), (taken, free) = attempt.ref(ABSORBED), attempt.ref(name := SET_ASIDE)
     outcome, old, new = RefOutcome("branch", name, head), records.REF + ABSORBED, records.REF + name
     if not ref or ref.head != head:  # Another has done it.
         return await attempt.settle(outcome)
+    if taken:
+        raise AlreadyExists(
+            f"the list of absorbed audio is lost, and cannot be set aside while there is a {name!r}"
+        )
     changes = {
         old: records.TOMBSTONE if ref.tabled else None,
-        new: records.encode(replace(ref, tabled=free > 0, leaving=False)),
+        new: records.encode(replace(ref, line=absorbed.line_aside(head), tabled=free > 0, leaving=False)),
     }
     return await attempt.settle(outcome, {old: revision, new: free}, changes)
 
