@@ -12,15 +12,16 @@ A model ran the same programs on the new code and on 0.7.0, with torchdata 0.11.
 - 77 forks beside two reading threads gave the right count of rows. 55 of them went on with the parent's scan.
 - 1,878 interrupts of scans left no hang. The same program hung 0.7.0.
 
-## Seen, and not followed up
+## Followed up
+
+A [checkpoint of 0.7.0 that lost an epoch](bugs/checkpoint_of_070_lost_an_epoch_of_a_map_dataset.md) is mended, and a cycle that is moved to its own end is refused. `ddp_spawn`, the tuner's `lr_find`, and one loader for both training and validation were right.
+
+## Seen, and left
 
 - One interrupt came out as `RuntimeError: cannot release un-acquired lock`. It did not repeat.
-- With `max_steps`, a checkpoint that 0.7.0 saved at the end of a `MapDataset`'s epoch resumed and trained none of
-  the last epoch. 0.7.0 does the same, and new checkpoints are right.
 - From `on_train_epoch_end`, a `StatefulDataLoader` loses its shuffle and any place that spans epochs, as in 0.7.0.
-- A short loader that cycles, moved to its own end, ends the resumed epoch at once, as in 0.7.0.
 
 ## Not tried
 
-Accelerate, `ddp_spawn`, Lightning's tuner, one loader for both training and validation, pickles of 0.7.0, Ctrl-C in
+Accelerate, pickles of 0.7.0, Ctrl-C in
 a diff, and forks or Ctrl-C against a cluster.

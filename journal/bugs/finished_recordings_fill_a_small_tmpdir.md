@@ -9,6 +9,6 @@ The import stops with "cannot read FILE: No space left on device; it is safe to 
 
 **The cause.** The shelf keeps the last 64 copies, up to 1 GiB, whatever room there is, and drops none when a write fails. `_opened` takes any `OSError` for the source's.
 
-**Open.**
+**Fix.** A copy that finds no room drops those that nobody is using, and is made again. If that fails too, the error names `TMPDIR`.
 
-**Script.** `scripts/finished_recordings_fill_a_small_tmpdir.py`.
+**Test.** `tests/corpus/test_corpus_stopping.py`. [The script](scripts/finished_recordings_fill_a_small_tmpdir.py) first showed it.

@@ -58,3 +58,11 @@ def test_a_row_that_states_its_unit_is_not_read_in_another(lab, whole):
     lab.store.branch("main").remove(["r.wav@2000.0+1000.0"])
     rows = lab.load(table("_ms", (0.125, 0.25), (0.25, 0.375)), whole_recordings=whole, replace=True)
     assert sorted(row["import/duration"] for row in rows.values()) == [0.125, 0.125, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="0.6.0 recorded nothing of the columns that it cut by"
+)
+def test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio(lab):
+    lab.store.create_branch("main").import_rows({"id": ["x"], "payload": [wav(0, 1)], "a": [1.0], "b": [2.0]})
+    assert lab.load({"t.csv": "id,a\nx,1.5\n"}, replace=True)["x"]["a"] == 1

@@ -1,5 +1,6 @@
 """An import that is given up decodes no more, and what a killed one left in TMPDIR goes with the next."""
 
+import errno
 import socket
 from concurrent.futures import CancelledError
 
@@ -31,3 +32,16 @@ def test_only_copies_that_no_process_holds_are_deleted(tmp_path, monkeypatch):
     shelf._Folder()  # as another process makes one
     with open(held.path, "rb") as file:
         assert file.read() == b"held"
+
+
+def test_finished_copies_make_room_and_a_lack_of_it_names_tmpdir(tmp_path, monkeypatch):
+    def within(files):
+        if len(list(tmp_path.glob("*/*"))) > files:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        yield b"copy"
+
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    with shelf.keeping():
+        assert [shelf.get(key, lambda: within(3)).size for key in range(20)] == [4] * 20
+        with pytest.raises(OSError, match="TMPDIR"):
+            shelf.get("large", lambda: within(0))

@@ -277,3 +277,13 @@ def test_a_shuffle_whose_batches_show_no_rows_must_give_the_same_batch(pin, path
     before, after = through(lambda it: list(it)[::-1]), through(list)
     assert_refused(before, after, path, stop, "other batches")
     assert fit(before, path) == fit(before)[stop:]
+
+
+@pytest.mark.parametrize("how", ["stop", "stop, save in a hook", "stop, save afterwards"])
+def test_the_end_of_an_epoch_that_0_7_saved_nothing_of_loses_no_epoch(pin, tmp_path, how):
+    def make():
+        return DataLoader(MapDataset(pin, ["n"]), 2)
+
+    seen = run(make, path := tmp_path / "c.ckpt", how, 8, max_steps=99)
+    torch.save({name: part for name, part in torch.load(path).items() if name != "hedgerow"}, path)
+    assert seen + run(make, path, max_steps=99) == 3 * list(map(numbers, make()))

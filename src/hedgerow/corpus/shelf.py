@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import fcntl
 import glob
 import os
@@ -56,12 +57,16 @@ class Copy:
         key = os.getpid(), tempfile.gettempdir()
         self._folder = _folders[key] = _folders.get(key) or _Folder()
         descriptor, path = tempfile.mkstemp(dir=self._folder.path)
-        weakref.finalize(self, Path(path).unlink, missing_ok=True)
-        with open(descriptor, "wb") as file:
-            for block in blocks:
-                giving_up.require_wanted()
-                file.write(block)
-            self.size = file.tell()
+        delete = weakref.finalize(self, Path(path).unlink, missing_ok=True)
+        try:
+            with open(descriptor, "wb") as file:
+                for block in blocks:
+                    giving_up.require_wanted()
+                    file.write(block)
+                self.size = file.tell()
+        except BaseException:
+            delete()
+            raise
         self.path = path
 
 
@@ -83,9 +88,25 @@ class Shelf:
                 copy = self._recent[key] = self._recent.pop(key, Copy())
         with copy.lock:
             if not copy.path:
-                copy.fill(make())
+                self._fill(copy, make)
                 self._tidy(key, copy)
         return copy
+
+    def _fill(self, copy: Copy, make: Callable[[], Iterable[bytes]]) -> None:
+        """Where room runs out, it gives up the copies that nobody is using, and from then on keeps few."""
+        for is_last in False, True:
+            try:
+                return copy.fill(make())
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                if is_last:
+                    raise OSError(
+                        error.errno, f"TMPDIR, {tempfile.gettempdir()}, has no room for a copy of it"
+                    ) from None
+            with self._lock:
+                self._recent = {key: each for key, each in self._recent.items() if not each.path}
+                self._kept, self._most = {}, max(1, min(self._most // 2, 4))
 
     def _tidy(self, key: Hashable, new: Copy) -> None:
         with self._lock:

@@ -93,6 +93,13 @@ class _Fit:
         self.ledger.sampler_epoch = max(own_epoch, 0)
 
     def start(self) -> None:
+        epochs = self.trainer.fit_loop.epoch_progress
+        is_counted = self._is_spent and not self.latest and epochs.current.processed == epochs.current.started
+        if (
+            is_counted and self.feed.holds_a_dataset()
+        ):  # 0.7.0 saved nothing for a MapDataset, so `load` could not tell.
+            _reopen(counts := epochs.state_dict())
+            epochs.load_state_dict(counts)
         self._enter()
         self._taken = self.feed.all_steps()
         self._is_restored &= all(hasattr(loader, "load_state_dict") for loader in self.feed.loaders)
