@@ -96,3 +96,24 @@ def test_a_clip_that_an_earlier_release_stored_whole_is_known_under_a_longer_pat
     lab.store.branch("main").remove(["a.m4a"] * is_removed)
     rows = lab.load({"m.json": jsonl({"audio_filepath": "x/a.m4a", "duration": 2.0}), "x/a.m4a": data})
     assert list(rows) == ["a.m4a"] * (not is_removed) and lab.report.left_out == 1
+
+
+@pytest.mark.parametrize("second", [1, 4])
+def test_flac_whose_frames_were_joined_is_measured_and_cut_whole(lab, second):
+    one, two = (encode(sweep(seconds), "FLAC") for seconds in (2, second))
+    rows = parts(lab, one + two[two.index(b"\xff\xf8", 42) :], {0.5: 1.0, 1.5: 2.5})
+    assert rows["all"][KEY] == 2 + second and not lab.complaints()
+    assert (
+        read(rows["1.5"]["payload"])[0] == np.r_[read(one)[0], read(two)[0]][3 * RATE // 2 :][:RATE]
+    ).all()
+
+
+def test_the_first_track_of_ogg_counts_whatever_its_codec():
+    with av.open(file := io.BytesIO(), "w", "ogg") as out:
+        for seconds, stream in enumerate(
+            [out.add_stream(it, RATE, layout="mono") for it in ("flac", "libopus")], 1
+        ):
+            frame = av.AudioFrame.from_ndarray(np.float32(sweep(seconds))[None], "flt", "mono")
+            frame.rate, frame.pts = RATE, 0
+            out.mux([*stream.encode(frame), *stream.encode(None)])
+    assert sound.seconds_of(file.getvalue()) == 1

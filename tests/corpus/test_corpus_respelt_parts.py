@@ -66,3 +66,11 @@ def test_a_row_that_states_its_unit_is_not_read_in_another(lab, whole):
 def test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio(lab):
     lab.store.create_branch("main").import_rows({"id": ["x"], "payload": [wav(0, 1)], "a": [1.0], "b": [2.0]})
     assert lab.load({"t.csv": "id,a\nx,1.5\n"}, replace=True)["x"]["a"] == 1
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
+    files = {f"x/{name}": data for name, data in table("", (1, 2)).items()}
+    lab.store.create_branch("main").remove(list(lab.load(files, "x/t.csv", whole_recordings=whole)))
+    longer = {"t.csv": "path,start,end\nx/r.wav,1.0,2.0\nx/r.wav,2.0,3.0\n"}
+    assert list(lab.load(longer, "t.csv", whole_recordings=not whole)) == ["x/r.wav@2.0+1.0"]

@@ -264,7 +264,7 @@ def test_a_shuffle_that_lightning_divides_among_the_ranks_resumes(pin, path):
     assert fit(make, path, 5) + fit(make, path, 1) + fit(make, path) == fit(make)
 
 
-@pytest.mark.parametrize("stop", [1, 3])
+@pytest.mark.parametrize("stop", [1, 3, 5])
 def test_a_shuffle_whose_batches_show_no_rows_must_give_the_same_batch(pin, path, stop):
     def noisy(items):
         return (item | {"noise": torch.rand(4)} for item in decoding(items))
@@ -274,7 +274,7 @@ def test_a_shuffle_whose_batches_show_no_rows_must_give_the_same_batch(pin, path
             Through(lambda it: noisy(order(it)), Batches(pin, ["n"], batch_size=2)), None
         )
 
-    before, after = through(lambda it: list(it)[::-1]), through(list)
+    before, after = through(swapping), through(lambda it: swapping(swapping(it)))
     assert_refused(before, after, path, stop, "other batches")
     assert fit(before, path) == fit(before)[stop:]
 

@@ -135,7 +135,8 @@ static Length flac(Bytes data, int64_t size, int verifies) {
     if (stated >= 0x7FFFFFFF && !(stated & (stated + 1))) stated = 0;
     if (start >= size) return cut_short_if(stated > 0, UNKNOWN);
     int64_t total = stated;
-    Bytes first = NULL, header = NULL, last = NULL, end = data + size;
+    Bytes first = NULL, header = NULL, last = NULL, summed = NULL, end = data + size;
+    uint32_t crc = 0; /* of the bytes from the last frame up to `summed` */
     for (Bytes at = data + start; (at = memchr(at, 0xFF, (size_t)(end - at))); at++) {
         int64_t samples = flac_frame(at, end, &number);
         if (samples && first && number != next && flac_starts(header, at)) {
@@ -143,10 +144,15 @@ static Length flac(Bytes data, int64_t size, int verifies) {
             break;
         }
         if (samples) header = at;
-        /* Audio can look like a header, so it must also have the next number and the first one's rate and depth. */
-        if (!samples || (first && (number != next || (big(at, 4) ^ big(first, 4)) & 0x10F0F))) continue;
+        /* Audio can look like a header, so it must also have the first one's rate and depth, and the next number.
+         * Where pieces were joined the numbers start again, and the frame before ends with its checksum. */
+        if (!samples || (first && (big(at, 4) ^ big(first, 4)) & 0x10F0F)) continue;
+        if (first && number != next) {
+            crc = checksum(FLAC_CRC, crc, summed, at), summed = at;
+            if (crc) continue;
+        }
         if (!first) first = at;
-        last = at, held += samples;
+        last = summed = at, crc = 0, held += samples;
         next = number + (at[1] & 1 ? samples : 1);
     }
     int is_short = held < total || (held && held == total && !flac_frame_ends(last, end, 0));
@@ -236,7 +242,7 @@ static Length ogg(Bytes data, int64_t size, int verifies) {
     static const uint8_t ZEROS[4];
     Stream stream = {0};
     double earlier = 0;
-    int is_short = 0, is_damaged = 0;
+    int is_short = 0, is_damaged = 0, is_another = 0; /* whether its first track has another codec */
     for (Bytes page = data, next, due = data, end = data + size; page < end; page = next) {
         next = page + 1;
         if (end - page < 5 ? page != due || memcmp(page, "OggS", (size_t)(end - page)) : memcmp(page, "OggS", 5)) continue;
@@ -252,7 +258,8 @@ static Length ogg(Bytes data, int64_t size, int verifies) {
             is_damaged |= checksum(OGG_CRC, crc, page + 26, next) != little(page + 22, 4);
         }
         int opus = bytes >= 19 && !memcmp(body, "OpusHead", 8), vorbis = bytes >= 30 && !memcmp(body, "\x01vorbis", 7);
-        if (page[5] & 2 && (opus || vorbis) && stream.packets != 1) {
+        is_another |= page[5] & 2 && !stream.head && bytes >= 5 && (!memcmp(body, "\177FLAC", 5) || !memcmp(body, "Speex", 5));
+        if (page[5] & 2 && (opus || vorbis) && stream.packets != 1 && !is_another) {
             earlier += stream_length(&stream).held;
             stream = (Stream){.first_page = page, .head = body, .opus = opus};
         }

@@ -66,6 +66,8 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             and (first + frames) / shape.rate > once(change_of_rate, source) + ROUNDING_S
         ):
             raise BadRow("its recording changes its rate before it ends, so it cannot be cut exactly")
+        if known and file.format == "FLAC" and first + frames > file.frames:
+            known = None  # Of joined pieces, libsndfile reads only the first.
         try:
             is_exact = known and (file.subtype not in _LOSSY or file.format == "MP3")
             if is_exact or (segment.by_seek and file is not None):

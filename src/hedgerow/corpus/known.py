@@ -228,8 +228,12 @@ class KnownClips:
             for row in order
             if found.get(row, row) not in theirs and (former := _as_before(chunk.audio[row], row in found))
         }
-        sought = digests(replace(chunk.take(order := [*parts]), audio=[*parts.values()]), self._bounds)
-        return found | {order[at]: each for at, each in sought.items() if each in theirs}
+        return found | {row: each for row, each in self._digests_as(chunk, parts).items() if each in theirs}
+
+    def _digests_as(self, chunk: Chunk, audio: dict[int, Audio]) -> dict[int, bytes]:
+        order = sorted(audio)
+        found = digests(replace(chunk.take(order), audio=[audio[row] for row in order]), self._bounds)
+        return {order[at]: each for at, each in found.items()}
 
     def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin]) -> None:
         """A clip that was removed keeps its id too, and so stays out. Its payload shows it, or its path and times."""
@@ -256,8 +260,20 @@ class KnownClips:
         ]
         theirs = self._held.removed_payloads({twin.id for twin in twins})
         ours = self._digests(chunk, {twin.row for twin in twins if theirs.get(twin.id)}, set(theirs.values()))
+        timed = {twin for twin in twins if theirs.get(twin.id) and _TIMES.search(twin.id)}
+        # It may have been stored with --whole-recordings and now without, or the other way round.
+        otherwise = self._digests_as(
+            chunk,
+            {
+                twin.row: msgspec.structs.replace(audio, is_uncut=not audio.is_uncut)
+                for twin in timed
+                if ours.get(twin.row) != theirs[twin.id]
+                and isinstance(audio := chunk.audio[twin.row], Segment)
+            },
+        )
         for twin in twins:
             is_same = twin.row in ours and ours[twin.row] == theirs.get(twin.id)
+            is_same |= twin in timed and otherwise.get(twin.row) == theirs[twin.id]
             is_part = _is_the_part(twin, rows[twin.row], before.get(twin.id, {}))
             is_respelt = is_part and _TIMES.sub("@", twin.id) == _TIMES.sub("@", ids[twin.row])
             if (

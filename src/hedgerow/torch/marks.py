@@ -26,8 +26,8 @@ class Place(NamedTuple):
     """Whether it was last read in an earlier epoch of the trainer's."""
     shown: tuple[int, int] | None = None
     """Its bounds, if the batches' rows show them."""
-    taken: int = 0
-    """How many items were read for the latest batch."""
+    taken: int | None = None
+    """The fewest items that a worker read for one of its later batches."""
 
     def bounds(self) -> tuple[int, int]:
         """How many items a resume must skip to repeat none, and may skip to lose none."""
@@ -36,6 +36,9 @@ class Place(NamedTuple):
         workers, each = len(self.items), list(enumerate(self.items))
         least = max((count - 1 - self.lead) * workers + worker + 1 for worker, count in each)
         return max(least, 0), min(count * workers + worker for worker, count in each)
+
+    def fewest(self, taken: int) -> int:
+        return taken if self.taken is None else min(taken, self.taken)
 
     def done(self, items: int) -> int:
         return self.stream.start + items * self.stream.unit
@@ -105,7 +108,11 @@ class Mark(NamedTuple):
             lead = _ANY if tally.is_aside else 0 if stream in known else count - stream.batch_size
             items = [count if at == worker else each for at, each in enumerate(place.items)]
             moved[stream] = Place(
-                stream, items, max(lead, place.lead), place.since, taken=count - place.items[worker]
+                stream,
+                items,
+                max(lead, place.lead),
+                place.since,
+                taken=place.fewest(count - place.items[worker]) if place.items[worker] else place.taken,
             )
         latest = {stream[:3]: place for stream, place in moved.items()}
         datasets = {stream[:2] for stream in moved}
@@ -122,7 +129,7 @@ class Mark(NamedTuple):
     def may_be_shuffled(self) -> bool:
         """Whether a wrapper keeps a buffer, so that only the batch itself can show which rows it has."""
         return not self.shows and any(
-            self.is_first or place.lead + place.stream.batch_size > 1.5 * place.taken
+            place.lead + place.stream.batch_size > 1.5 * (place.taken or 0)
             for place in self.places
             if 0 < place.lead < _ANY and not place.is_old
         )
@@ -155,7 +162,11 @@ class Mark(NamedTuple):
         """With this process's streams. They may have been read from their start, so their first batch shows no lead."""
         leads = {place.stream[:2]: place.lead for place in self.places}
         read = {place.stream[:2] for place in again.places}
-        places = [each._replace(lead=leads.get(each.stream[:2], each.lead)) for each in again.places]
+        taken = {place.stream[:2]: place.taken for place in self.places}
+        places = [
+            each._replace(lead=leads.get(each.stream[:2], each.lead), taken=taken.get(each.stream[:2]))
+            for each in again.places
+        ]
         return self._replace(places=[each for each in self.places if each.stream[:2] not in read] + places)
 
     def is_continued_by(self, began: Pass, length: int | None) -> bool:
