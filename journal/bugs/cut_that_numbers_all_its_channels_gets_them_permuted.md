@@ -8,4 +8,6 @@ Surround sound takes WAV's order "unless the row numbers them". A Lhotse cut wit
 
 [The script](scripts/cut_that_numbers_all_its_channels_gets_them_permuted.py) shows it.
 
-**Open.**
+**Fix.** Lhotse's channels are always numbered, and so keep their order.
+
+**Test.** `tests/corpus/test_corpus_inside_a_clip.py`. [The script](scripts/cut_that_numbers_all_its_channels_gets_them_permuted.py) first showed it.

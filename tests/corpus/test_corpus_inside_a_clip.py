@@ -117,3 +117,20 @@ def test_the_first_track_of_ogg_counts_whatever_its_codec():
             frame.rate, frame.pts = RATE, 0
             out.mux([*stream.encode(frame), *stream.encode(None)])
     assert sound.seconds_of(file.getvalue()) == 1
+
+
+def test_a_cut_that_numbers_all_its_channels_keeps_their_order(lab):
+    source = {"type": "file", "channels": [0, 1, 2], "source": "r.ogg"}
+    recording = {"id": "r", "sources": [source], "sampling_rate": RATE, "duration": 1}
+    cut = {
+        "id": "a",
+        "start": 0.2,
+        "duration": 0.5,
+        "channel": [0, 1, 2],
+        "recording": recording,
+        "type": "MultiCut",
+    }
+    rows = lab.load(
+        {"c.jsonl": jsonl(cut), "r.ogg": encode(np.outer(sweep(1), [0.2, 0.5, 1]), "OGG")}, "c.jsonl"
+    )
+    assert by_loudness(read(rows["a"]["payload"])[0]) == [0, 1, 2]

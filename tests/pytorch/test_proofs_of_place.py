@@ -26,7 +26,7 @@ from torch.utils.data import (
     Subset,
 )
 
-from hedgerow.torch import Batches, MapDataset
+from hedgerow.torch import Batches, IterableDataset, MapDataset
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -287,3 +287,37 @@ def test_the_end_of_an_epoch_that_0_7_saved_nothing_of_loses_no_epoch(pin, tmp_p
     seen = run(make, path := tmp_path / "c.ckpt", how, 8, max_steps=99)
     torch.save({name: part for name, part in torch.load(path).items() if name != "hedgerow"}, path)
     assert seen + run(make, path, max_steps=99) == 3 * list(map(numbers, make()))
+
+
+def test_a_number_that_a_transform_adds_names_no_row(pin, path):
+    crops = iter(range(1000))
+
+    def make(*_):
+        rows = IterableDataset(pin, ["n"], transform=lambda row: {"crop": next(crops)} | row)
+        return StatefulLoader(Wrapper(rows), 2)
+
+    assert_resumes(make, path, 3)
+
+
+def test_a_datasets_own_state_is_kept_at_an_epochs_last_step(pin, path):
+    (dataset := Wrapper(Batches(pin, ["n"], max_duration=2))).state_dict = dict
+    fit(lambda *_: StatefulLoader(dataset, None), path, 8)
+    assert torch.load(path)["loops"]["fit_loop"]["state_dict"]["combined_loader"] == [{"given": 8}]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hedgerow.InvalidInput, reason="they look like a Subset that was drawn anew"
+)
+def test_a_state_resumes_though_an_index_leads_to_a_row_by_chance(pin, path):
+    def drawing(rows):
+        return lambda *_: StatefulLoader(
+            range(8), 2, collate_fn=lambda _: {"n": torch.tensor(noise[rows]["n"])}
+        )
+
+    noise = MapDataset(pin, ["n"])
+    assert len(fit(drawing(0), path, 2) + fit(drawing(1), path)) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is kept, since it may span epochs")
+def test_a_state_from_the_last_step_of_a_limited_epoch_skips_none_of_the_next(pin, path):
+    assert_resumes(lambda *_: StatefulLoader(MapDataset(pin, ["n"]), 2), path, 6, limit_train_batches=6)

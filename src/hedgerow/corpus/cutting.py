@@ -80,7 +80,11 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             samples = (samples >> 8 * samples.itemsize - 16).astype("<i2")  # They kept only 16 bits of these.
         if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
             raise BadRow("its recording holds no audio at that time")
-        if known and not (segment.channels or segment.by_seek) and _is_surround(source, file):
+        if (
+            known
+            and not (segment.channels or segment.is_numbered or segment.by_seek)
+            and _is_surround(source, file)
+        ):
             channels = _WAV_ORDER[shape.channels]
         return _wav(samples[:, channels], shape.rate)
 

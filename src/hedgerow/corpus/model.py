@@ -135,6 +135,7 @@ class Segment(msgspec.Struct, frozen=True):
     in_columns: bool = True  # the row's `duration`, or else its `end`, says in seconds where it stops
     is_uncut: bool = False  # its payload is the whole recording
     by_seek: bool = False  # as releases up to 0.7.0 cut it, rightly or not; only to recognise their rows
+    is_numbered: bool = False  # its row lists its channels, even if those are all
 
 
 class Head(msgspec.Struct, frozen=True, gc=False):

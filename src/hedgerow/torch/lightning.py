@@ -126,7 +126,8 @@ class _Fit:
         if not (counts := _counts(checkpoint)) or not (latest or self.feed.holds_a_dataset()):
             return
         epochs, steps = counts
-        is_over = self.feed not in feeds or (_is_last(steps) and not self._has_a_limit())
+        may_go_on = self._has_a_limit() or hasattr(getattr(loader, "dataset", None), "state_dict")
+        is_over = self.feed not in feeds or (_is_last(steps) and not may_go_on)
         if is_torchdatas(loader) and (is_over or (latest and latest.began.is_direct)):
             # Its count includes a batch that Lightning has read ahead, and is 0 once the fit is over. That of an
             # epoch's last step would empty the next epoch.

@@ -28,6 +28,7 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
     """Cached properties. They go to a loader's workers, but into no pickle that may outlive this release."""
     _counts_all_ranks = False
     """Whether a `start` counts the items of all ranks together."""
+    _transform: Any = None
     _serial = 0  # as in the pickles of 0.7.0
 
     def __init__(self, shard: tuple[int, int] | None) -> None:
@@ -91,7 +92,9 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
                 )
             items = self._read(found, worker := info.id if info else 0, epoch, start)
             return StaysFailed(
-                _counted(items, stream, worker) if position and not position.is_direct else items
+                _counted(items, stream, worker, not self._transform)
+                if position and not position.is_direct
+                else items
             )
 
     def _follow(self, position: Position, point: Point, brief: Brief) -> Stream:
@@ -144,10 +147,11 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
         return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
 
 
-def _counted(items: Iterator[Any], stream: Stream, worker: int) -> Iterator[Any]:
+def _counted(items: Iterator[Any], stream: Stream, worker: int, is_plain: bool) -> Iterator[Any]:
+    """A transform may add random numbers, so only ids tell its items apart."""
     for count, item in enumerate(items, 1):
         (counted := tally()).count(stream, worker, count)
-        if shown := shown_by(item):
+        if (shown := shown_by(item)) and (is_plain or shown[0] == "id"):
             counted.shown.append(Shown(stream, worker, count, *shown))
         yield item
 

@@ -270,4 +270,4 @@ def _audio(
         return Head(found, recording.duration + OVERSHOOT_S, doubt)
     duration = None if duration is None else as_seconds(duration, "duration")
     picked = None if wanted == source.channels else tuple(map(source.channels.index, wanted))
-    return Segment(found, as_seconds(start, "start"), duration, picked)
+    return Segment(found, as_seconds(start, "start"), duration, picked, is_numbered=True)
