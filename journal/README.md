@@ -144,6 +144,10 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
 | [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
 | [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | In part: deposits are gone. |
+| [undoing-asks-revisions](undoing-asks-revisions.md) | Undoing asks a cell's revisions, and guesses nothing. | Stands |
+| [lent-room](lent-room.md) | On a full disk, SQLite is lent files that have their blocks. | Stands |
+| [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Stands |
+| [what-a-late-copy-cannot-settle](what-a-late-copy-cannot-settle.md) | An older value that is copied second stays a conflict. | Stands |
 | [no-deposits](no-deposits.md) | A result is committed before the next batch. | Stands |
 | [room-for-reads](room-for-reads.md) | A request waits for the room of what it reads. | Stands |
 | [swamped-holders](swamped-holders.md) | Abandoned questions are dropped, and repair gives way to the index. | Stands |

@@ -1,6 +1,6 @@
 # What the fixes of 0.8.0 cost
 
-0.7.0 (`90759417`) and `5cee2871` ran in turn, three times each, on an otherwise idle virtual machine with 32 EPYC cores. Later fixes were not timed.
+0.7.0 (`90759417`) and `5cee2871` ran in turn, three times each, on an otherwise idle virtual machine with 32 EPYC cores. The last sections are of a later commit.
 
 ## The main job
 
@@ -51,4 +51,36 @@ Fewer pings or heartbeats would have kept the old limits, but they decide how so
 
 A large removal takes 1.7 times as long and its revert 2.7 times, since they now [ask each cell's revisions](undoing-asks-revisions.md). A read asks whether its commit was collected, about 0.3 ms.
 The large attach was slower in all three runs, for no known reason. The large replace was in two.
-We expected [committing each batch first](no-deposits.md) to slow `enrich`. On a folder it did not. It was not timed on a cluster, nor were reads, moves or `check`.
+We expected [committing each batch first](no-deposits.md) to slow `enrich`. On a folder it did not.
+
+## The same on three nodes
+
+`everyday.py --nodes 3`, with `3b96e75b`. Medians of three, in ms, 0.7.0 first.
+
+| Python | small | large |
+| --- | --- | --- |
+| Write | 16, 12 | 136, 117 |
+| Attach | 15, 15 | 81, 97 |
+| Merge | 15, 11 | 10, 13 |
+| Scan | 10, 11 | 29, 29 |
+| 100 gets | 352, 444 | 272, 483 |
+| Replace | 64, 59 | 577, 506 |
+| Remove | 33, 31 | 363, 611 |
+| Its revert | 42, 46 | 457, 2,142 |
+| `enrich`, a free `fn` | 77, 77 | 3,575, 3,837 |
+| `enrich`, 5 ms a batch | 83, 74 | 3,627, 4,810 |
+
+The commands were level, but for a second large `link absorb`: 674 and 1,074. So on a cluster `enrich` does pay for committing first, and a large revert takes 4.7 times as long.
+
+## Cutting recordings
+
+`importing.py 3` in the same runs: 288 rows of 5 s, from eight recordings. Median seconds.
+
+| | whole clips | parts in order | parts shuffled |
+| --- | --- | --- | --- |
+| MP3 | | | 0.79, 0.94 |
+| Vorbis | 0.16, 0.17 | 0.60, 4.36 | 0.60, 1.24 |
+| Opus | 0.17, 0.21 | 1.56, 5.22 | 1.55, 5.25 |
+| M4A | 0.26, 1.10 | refused, 6.58 | refused, 6.93 |
+
+A decoder's warnings pushed the other lines out of the kept output. Moves, `check`, copies, and reads with a named token were not timed.
