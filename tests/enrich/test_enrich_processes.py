@@ -148,3 +148,18 @@ def test_the_command_isolates_a_sample_that_spoils_its_worker(store, n, command)
     load(store, n.main, 60)
     done = command(*enrich(n.main, "is_spoiled_by_seven", "--batch-size", "4"))
     assert missing(store, n.main) == ids(1, 7), done.stderr
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+def test_so_it_does_in_its_first_batch(store, n, command):
+    load(store, n.main, 60, 6)
+    store.branch(n.main).attach("p", {"id": ids(1, 6), "y": [12]})
+    done = command(*enrich(n.main, "is_spoiled_by_seven", "--batch-size", "4"))
+    assert missing(store, n.main) == ids(1, 7), done.stderr
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+def test_a_fn_that_needs_two_rows_is_not_taken_for_spoiled(store, n, command):
+    load(store, n.main, 12)
+    done = command(*enrich(n.main, "needs_two_rows_and_no_seven", "--batch-size", "4"))
+    assert missing(store, n.main) == ids(2, 6), done.stderr
