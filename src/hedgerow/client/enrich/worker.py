@@ -200,7 +200,7 @@ class _Worker:
     def _without_dead_links(self, batch: protocol.Batch) -> Done:
         """Those samples fail, and the others are handed back.
 
-        A worker that reaches no source at all may lack a mount. So it leaves the run to the others, if they get on.
+        A worker that reaches no source may lack a mount. It leaves the run to any others before their tries are spent.
         """
         request = protocol.ReadGaps(self._job, batch.samples, ["payload"], self._order.batch_bytes)
         gaps, found = self._session.exchange_links(request)
@@ -212,13 +212,9 @@ class _Worker:
             dead = {address: each for address, each in fetched if isinstance(each, SourceChanged)}
         self._dead_link = self._dead_link or next(iter(dead.values()), None)
         self._dead_batches += len(dead) == len(found)
-        if self._dead_link and self._dead_batches > _MOST_DEAD_BATCHES and not self._computed:
-            self._dead_batches, column = 0, key_column(self._job.producer, self._job.keys[0])
-            has_grown = Snapshot.at(self._session, self._job.trunk).count(column) > self._snapshot.count(
-                column
-            )
-            if has_grown and self._link.workers > 1 and not self._computed:
-                raise self._dead_link
+        is_hopeless = not self._computed and self._dead_batches > (1 if batch.errors else _MOST_DEAD_BATCHES)
+        if self._dead_link and is_hopeless and self._link.workers > 1:
+            raise self._dead_link
         others = np.setdiff1d(found[ADDRESS].to_numpy(), list(dead))
         todo = [*([Samples.of(others)] if len(others) else []), *filter(None, [gaps.rest])]
         return Done(batch.id, todo, failed={address: f"SourceChanged: {it}" for address, it in dead.items()})
