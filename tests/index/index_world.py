@@ -78,7 +78,7 @@ class Network:
         return self.stored.map
 
     def node(self, name):
-        return Node(name, name, name[0], str(self.folder / name), {}, 1)
+        return Node(name, name, name[0], str(self.folder / name), {"front": 7000}, 1)
 
     def holding(self, name):
         (holding,) = self.servers[name]._holdings.values()
