@@ -33,7 +33,7 @@ So a subtree also has the time of its latest reverted merge, and a younger histo
 
 - A plain job stores 2.2 to 2.8 KB at either age, one that detaches 4.9 to 6.6, and one that is reverted 5.1 to 6.3. That last is about 1 KB more than in 0.6.0, and the others are the same.
   Some runs of both releases showed up to 22 KB, probably because op records were archived meanwhile.
-- Memory is the whole process's, with its index and caches. What grows by 60 MB after the detaches was not looked into.
+- Memory is the whole process's, with its index and caches. A later count found that the engine's objects outside its caches stay level: 8.1 MiB after 500 detaches, and 8.6 after 8,000.
 - A store that 0.6.0 made with 60 mixed jobs got 50 more from each release. Their counts, refusals and last digests were the same.
 
 ## What still grows

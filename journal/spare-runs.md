@@ -15,10 +15,13 @@ A store that serves has a voter left, and a run is a fact about the log, which a
 
 | writes | serves again, without spares | with them |
 | --- | --- | --- |
+| 12,700 | | 26 s, beside other work |
 | 119,000 | 65 s | 23 s |
 
 The move then ended after 356 s. `check` found all 250,270 objects whole, in their million copies, once it [ran on one front only](bugs/one_check_runs_on_every_front.md). A million objects were not tried.
 
+With three holders of seven machines killed, `benchmarks/index_shares.py` paused for 7.5 s at 2.5 million rows, and 12.1 s at 25 million.
+
 **Cost.** Up to 2 GiB on each voter, which it gives back if its disk gets short, and a call every 3 s. It copies for a tenth of the time at most. Writes and reads do nothing more.
 
-**Left.** The newest 4,000 to 8,000 writes are still read, as are those of over about 1,000 rows, whose time goes by their rows. A share that is lost before an upgraded cluster has made its spares is computed as before.
+**Left.** The newest 4,000 to 8,000 writes are still read, as are those of over about 1,000 rows, whose time goes by their rows. A share that is lost before an upgraded cluster has made its spares is computed as before. So is one whose files every voter has lost too, which no promise covers. The expected failure that wiped all three of three machines was therefore replaced by a test that wipes three of seven.

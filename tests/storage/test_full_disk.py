@@ -198,3 +198,22 @@ def test_many_programs_that_each_store_little_come_to_hold_room(tmp_path):
     for number in range(100):
         asyncio.run(BallastedObjects(tmp_path).put(object_name(1, data := b"%d" % number), data))
     assert (tmp_path / "writer/ballast").stat().st_size >> 10 == 512
+
+
+SPEND_THE_ROOM = """
+call('''import contextlib, itertools
+with contextlib.suppress(hedgerow.Unavailable):
+    for number in itertools.count():
+        store.create_branch(f"b{number}", "job")
+for number in range(20):
+    store.delete_branch(f"b{number}", force=True)''')
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any commit may use the room that is lent")
+def test_new_branches_leave_the_room_that_deletes_need(tmp_path):
+    until_full = COLLECT_ON_EXT4.rpartition("call(")[0].replace("delete_branch('job', force=True)", "refs()")
+    done = run_with_own_mounts(until_full + SPEND_THE_ROOM, tmp_path, 4400)
+    if done.returncode and not re.search("Unavailable: .*(full|No space)", done.stderr):
+        pytest.fail(done.stderr)
+    assert not done.returncode, done.stderr
