@@ -15,13 +15,13 @@ simulate = pytest.fixture(simulator, name="simulate")
 @pytest.mark.parametrize("stage", ["has fetched a file", "has copied all", "answers"])
 def test_a_newcomer_keeps_nothing_that_it_copied(simulate, monkeypatch, stage):
     async def story(network):
-        async def fetch(*arguments, real=copying.Copier._fetch):
+        async def fetch(*arguments, real=copying.fetch):
             await real(*arguments)
             if stage == "has fetched a file":
                 await rebuilt.wait()
 
         rebuilt, front = asyncio.Event(), network.front()
-        monkeypatch.setattr(copying.Copier, "_fetch", fetch)
+        monkeypatch.setattr(copying, "fetch", fetch)
         await network.work([front], 30)
         await asyncio.sleep(3)
         wrong, *_ = front.copies().values()
