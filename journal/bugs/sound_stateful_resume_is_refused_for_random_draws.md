@@ -9,4 +9,6 @@ A loader with a state of its own should go on at the next batch. Two kinds of `S
 
 [The script](scripts/sound_stateful_resume_is_refused_for_random_draws.py) shows both.
 
-**Open.**
+**Fix** of the transform's number: after a transform, only `id` names a row.
+
+**Open** for rows that are drawn at random, which look like a `Subset` that was drawn anew. `tests/pytorch/test_proofs_of_place.py` has both.

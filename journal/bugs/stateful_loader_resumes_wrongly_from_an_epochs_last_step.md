@@ -9,4 +9,6 @@ Both cases take a `StatefulDataLoader`, and a checkpoint that `every_n_train_ste
 
 [The script](scripts/stateful_loader_resumes_wrongly_from_an_epochs_last_step.py) shows both.
 
-**Open.**
+**Fix.** The state is kept if the dataset has one. Under a limit, the restored pass of any other is left for a new one, as in an unbroken run.
+
+**Test.** `tests/pytorch/test_proofs_of_place.py`. [The script](scripts/stateful_loader_resumes_wrongly_from_an_epochs_last_step.py) first showed it.

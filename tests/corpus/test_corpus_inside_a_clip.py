@@ -134,3 +134,17 @@ def test_a_cut_that_numbers_all_its_channels_keeps_their_order(lab):
         {"c.jsonl": jsonl(cut), "r.ogg": encode(np.outer(sweep(1), [0.2, 0.5, 1]), "OGG")}, "c.jsonl"
     )
     assert by_loudness(read(rows["a"]["payload"])[0]) == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction keeps each field that it omits")
+def test_a_moved_clip_keeps_no_time_of_its_old_place(lab):
+    parts(lab, written("FLAC"), {1.0: 2.0})
+    moved = {"id": "1.0", "path": "r.mp3", "start": 3.0, "duration": 1.0}
+    assert lab.load({"t.jsonl": jsonl(moved)}, replace=True)["1.0"]["end"] in (None, 4)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the look for trimming decodes past the first stream"
+)
+def test_the_first_of_two_vorbis_streams_is_cut_whatever_the_channels_of_the_second(lab):
+    assert "1.0" in parts(lab, written("OGG") + encode(np.outer(sweep(3), [1, 1]), "OGG"), {1.0: 1.5})

@@ -241,7 +241,9 @@ def test_a_state_of_0_7_is_believed_unless_it_counts_a_batch_too_many(pin, path,
             fit(make, path)
 
 
-def test_the_end_of_a_limited_epoch_resumes_under_max_steps(pin, path):
+@pytest.mark.parametrize("max_steps", [-1, 99])
+@pytest.mark.parametrize("stop", [5, "end"])
+def test_the_end_of_a_limited_epoch_resumes(pin, path, stop, max_steps):
     class Prompt(StatefulLoader):
         """Like torchdata's, it uses its state as a pass is made."""
 
@@ -252,7 +254,7 @@ def test_the_end_of_a_limited_epoch_resumes_under_max_steps(pin, path):
             return islice(super().__iter__(), skipped, None)
 
     assert_resumes(
-        lambda *_: Prompt(MapDataset(pin, ["n"]), 2), path, "end", limit_train_batches=5, max_steps=99
+        lambda *_: Prompt(MapDataset(pin, ["n"]), 2), path, stop, limit_train_batches=5, max_steps=max_steps
     )
 
 
@@ -318,6 +320,23 @@ def test_a_state_resumes_though_an_index_leads_to_a_row_by_chance(pin, path):
     assert len(fit(drawing(0), path, 2) + fit(drawing(1), path)) == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is kept, since it may span epochs")
-def test_a_state_from_the_last_step_of_a_limited_epoch_skips_none_of_the_next(pin, path):
-    assert_resumes(lambda *_: StatefulLoader(MapDataset(pin, ["n"]), 2), path, 6, limit_train_batches=6)
+def test_a_limited_epoch_ends_under_a_sampler_that_uses_its_state_late(pin, path):
+    class Lazy(list):
+        next_yielded = None
+
+        def __iter__(self):
+            skipped, self.next_yielded = self.next_yielded, None
+            yield from self[skipped:]
+
+    class Loader(StatefulLoader):
+        __module__ = StatefulLoader.__module__
+
+        def load_state_dict(self, state):
+            self.sampler.next_yielded = 2 * state["given"]
+
+    assert_resumes(
+        lambda *_: Loader(MapDataset(pin, ["n"]), 2, sampler=Lazy(range(ROWS))),
+        path,
+        5,
+        limit_train_batches=5,
+    )

@@ -15,7 +15,7 @@ import torch
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
-from hedgerow.torch.feeds import Feed
+from hedgerow.torch.feeds import Feed, is_torchdatas
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.tallies import Tally
 from hedgerow.torch.witnesses import Witness, checksums, parts_of
@@ -52,6 +52,8 @@ class Ledger:
         """Lightning tells the samplers only after it has begun a resumed pass."""
         self.is_inside = False
         """Whether a pass that begins now resumes an epoch."""
+        self.was_cut = False
+        """Whether the checkpoint's states are those of a pass that a limit ended."""
         self.is_replayed = False
         """Whether the present pass began by giving the checkpoint's last batch again."""
         self.is_empty = False
@@ -167,6 +169,12 @@ class Ledger:
         generators = list(_generators(self._watched.flattened))
         if not self.is_replayed:
             self._shuffles = [generator.get_state() for generator in generators]
+            if self.was_cut and not self.is_unrestored() and all(map(_only_counts, self._watched.flattened)):
+                begin()  # That pass is left, as in an unbroken run.
+                for loader in self._watched.flattened:
+                    if getattr(loader.sampler, "next_yielded", None):  # torchdata's has yet to use its state.
+                        loader.sampler.next_yielded = None
+            self.was_cut = False
             begin()
             return
         self._watched._load_state_dicts(self.saved()["states"])
@@ -227,6 +235,10 @@ def _generators(loaders: list[Any]) -> Iterator[torch.Generator]:
             sampler = getattr(loader.batch_sampler, "sampler", loader.sampler)
             if isinstance(generator := sampler.dataset._sampler.generator, torch.Generator):
                 yield generator
+
+
+def _only_counts(loader: Any) -> bool:
+    return is_torchdatas(loader) and not hasattr(loader.dataset, "state_dict")
 
 
 def _pickled(loader: Any) -> bytes | None:

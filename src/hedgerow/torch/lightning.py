@@ -91,6 +91,7 @@ class _Fit:
         self._is_loaded = True
         self._begin_epoch(max(epoch, 0), step, is_spent, steps["processed"] if goes_on else 0)
         self.ledger.sampler_epoch = max(own_epoch, 0)
+        self.ledger.was_cut = self._is_restored and self._has_a_limit() and not (step or is_spent)
 
     def start(self) -> None:
         epochs = self.trainer.fit_loop.epoch_progress
