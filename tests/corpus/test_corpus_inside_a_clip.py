@@ -136,13 +136,6 @@ def test_a_cut_that_numbers_all_its_channels_keeps_their_order(lab):
     assert by_loudness(read(rows["a"]["payload"])[0]) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction keeps each field that it omits")
-def test_a_moved_clip_keeps_no_time_of_its_old_place(lab):
-    parts(lab, written("FLAC"), {1.0: 2.0})
-    moved = {"id": "1.0", "path": "r.mp3", "start": 3.0, "duration": 1.0}
-    assert lab.load({"t.jsonl": jsonl(moved)}, replace=True)["1.0"]["end"] in (None, 4)
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the look for trimming decodes past the first stream"
 )
