@@ -30,6 +30,7 @@ Each account says whether it is still open.
 - A line that gives a part a new `path` and no times stores the whole file, and keeps the old `start` and `end`.
 - Parts of surround files, and those after a gap or a join in Opus or Vorbis, have other bytes than 0.7.0's. Reruns of the joined ones were refused.
 - Two FLAC files joined by `cat` get the length of the first, as in 0.7.0.
+- With `reload_dataloaders_every_n_epochs`, forked workers printed "can only test a child process", though the rows were right. One run on 0.7.0 did not. A cycle of references may keep old iterators alive.
 
 ## Not tried
 
