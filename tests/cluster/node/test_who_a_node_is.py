@@ -49,7 +49,7 @@ def test_a_machine_with_no_name_keeps_its_folder_at_a_new_address(tmp_path, host
         assert admission.identify(admission.own_entry(after, host), moved).id == old.id
 
 
-@pytest.mark.parametrize("hosts", ["yxqd", "ayxd"])
+@pytest.mark.parametrize("hosts", ["yxqd", "ayxd", "ypqd"])
 def test_so_it_does_at_an_address_that_another_had_moved_to_before(tmp_path, hosts):
     before, map = grown(tmp_path)
     for node, host in zip(before.nodes[1:3], "xy", strict=True):

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Node
 
 
@@ -13,14 +13,17 @@ def by_id(entries: Sequence[Node], map: Map, me: Node | None = None) -> dict[str
     no longer lists: one that was added by its serial, and founders in their order. A wrong match reaches nobody, since
     no machine answers under another's id.
     """
+    found = _matched(entries, map, map.machines)
+    if me and found.get(me.id, me).address("front") != me.address("front"):
+        return _matched(entries, map, ())  # An address has passed from one machine to another.
+    return found
+
+
+def _matched(entries: Sequence[Node], map: Map, placed: Sequence[Machine]) -> dict[str, Node]:
     found = {it.id: it for it in entries}
     moved = [it for it in entries if it.name == it.host and not (map.machine(it.id) or map.named(it.name))]
     by_address = {(it.host, it.ports["front"]): it for it in moved}
-    living = {it.id for it in map.machines if it.stays}
-    known = {it.id: there for it in map.machines if (there := by_address.get((it.host, it.port)))}
-    own = by_address.get((me.host, me.ports["front"])) if me and map.machine(me.id) else None
-    if me and own and any((id == me.id) != (entry == own) for id, entry in known.items() if id in living):
-        known = {}  # An address has passed from one machine to another, so those in the map mislead.
+    known = {it.id: there for it in placed if (there := by_address.get((it.host, it.port)))}
     moved = [it for it in moved if it not in known.values()]
     found = known | found
     for serial in {it.serial for it in moved}:
