@@ -40,8 +40,8 @@ class Census:
         left = {(it.k, it.number) for zone, it in self.held[name] if zone not in lost}
         return any(count >= k for k, count in Counter(k for k, _ in left).items())
 
-    def unreadable(self) -> set[str]:
-        return (self.held.keys() | self.noted_lost) - self.readable
+    def short(self) -> set[str]:
+        return (self.held.keys() | self.noted_lost) - self.readable | self.at_risk()
 
     def at_risk(self, failures: int | None = None, damaged: Collection[int] = ()) -> set[str]:
         """The objects that some minority, or so many zones, would take along. The `damaged` zones are among them."""

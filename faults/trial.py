@@ -110,7 +110,9 @@ def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> 
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
 
-def _unprotected(cluster: Cluster, episodes: list[Episode], has_stalled: bool) -> tuple[Census, set[str]]:
+def _unprotected(
+    cluster: Cluster, episodes: list[Episode], has_stalled: bool
+) -> tuple[Census, Census, set[str]]:
     """What would not survive the failures that `status` allows, in two looks, since one may catch a put half way."""
 
     def allowed() -> int:
@@ -118,15 +120,17 @@ def _unprotected(cluster: Cluster, episodes: list[Episode], has_stalled: bool) -
         return -1 if spare is None else spare
 
     damaged = {cluster.zone(it.node) for each in episodes for it in each.faults if it.kind in UNSEEN}
-    at_risk = Census(cluster.disks()).at_risk(allowed(), damaged)
+    at_risk = (earlier := Census(cluster.disks())).at_risk(allowed(), damaged)
     time.sleep(BETWEEN_LOOKS_S * bool(at_risk))
     failures, census = allowed(), Census(cluster.disks())
-    return census, at_risk & census.at_risk(failures, damaged)
+    return earlier, census, at_risk & census.at_risk(failures, damaged)
 
 
-def _identify(cluster: Cluster, census: Census, spoilt: Collection[str], file: Path) -> list[str]:
+def _identify(
+    cluster: Cluster, earlier: Census, census: Census, spoilt: Collection[str], file: Path
+) -> list[str]:
     """Finds out whose each short object is. A collection would remove the evidence."""
-    found = provenance.ask(cluster.folder, short := census.at_risk() | census.unreadable())
+    found = provenance.ask(cluster.folder, short := earlier.short() & census.short())
     census.whose = {name: found[name] + ", and spoilt by this test" * (name in spoilt) for name in short}
     file.write_text("".join(census.account_of(name) + "\n" for name in sorted(short)))
     return [census.describe(short, f"are in {file.name}")] if short else []
@@ -185,11 +189,11 @@ def run(
             timeline = {"unix_minus_monotonic": time.time() - time.monotonic(), "episodes": nemesis.episodes}
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
     # The inquest's `check` has them repaired.
-    unchecked, at_risk = _unprotected(cluster, nemesis.episodes, bool(stalls))
-    short = _identify(cluster, unchecked, nemesis.spoilt, folder / "short-after-the-load.txt")
+    earlier, unchecked, at_risk = _unprotected(cluster, nemesis.episodes, bool(stalls))
+    short = _identify(cluster, earlier, unchecked, nemesis.spoilt, folder / "short-after-the-load.txt")
     verdict = loads.judge(cluster.members())
     earlier, census = _settled(cluster)
-    short += _identify(cluster, census, nemesis.spoilt, folder / "short-at-the-end.txt")
+    short += _identify(cluster, earlier, census, nemesis.spoilt, folder / "short-at-the-end.txt")
     verdict.violations += census.violations(earlier) + _explain_remnants(cluster, census)
     kept = at_risk & census.readable
     verdict.violations += unchecked.blame(1, kept, "were at risk while `status` said that none was")
