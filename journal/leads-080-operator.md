@@ -34,7 +34,7 @@ A model that had written none of the code tested backups, restores, upgrades, to
 - One lost segment of rows or values that a pin holds stops every backup to a new folder, and a pin cannot be deleted.
 - `refs.sqlite` has no checksums, so a restore would pass on a flipped bit in a name.
 - Backups that were copied by hard links share `backup.lock`, whose rights also come from the umask.
-- Without `cluster.json`, `cluster down` stops nothing, and succeeds.
+- Without `cluster.json`, `cluster down` stops nothing, and succeeds. [Fixed](bugs/down_without_cluster_json_stops_nothing.md).
 - A backup whose disk is lazily unmounted and then mounted again during a run may be called whole.
 
 ## Not tried

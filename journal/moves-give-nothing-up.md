@@ -12,7 +12,7 @@ Only the choices were built. The other options fell by reasoning, so they have n
 | The same, with an option to override | Operators would learn to give it always. |
 | Count every node that knows of no loss since it was last whole | Chosen. An old disk knows of none, so the move must catch that case. |
 
-The first guard measured growth from the oldest layout. A model that tested it found that in mid-move it refused the very `replace` that would have freed the room. It now counts only what the last change adds. So a change that follows another at once is underestimated.
+The first guard measured growth from the oldest layout. A model that tested it found that in mid-move it refused the very `replace` that would have freed the room. The second counted only what the last change adds, and [underestimated one that follows another](bugs/change_just_after_another_is_given_too_little_room.md).
 
 ## The move
 
@@ -24,17 +24,17 @@ The first guard measured growth from the oldest layout. A model that tested it f
 | Look for each published object by name | Chosen. Ledgers, op records and the log give the names, and no commit or audio is read. |
 
 The first plan called this roll only if a keeper had noted a doubt. But an earlier move may have passed an object that only a dead machine could complete, and its traces may be gone since. So it is called whenever a machine leaves that was given up.
-The cost is that an old loss, of an object that is still published, must be accepted again at each such change.
+[An accepted loss is noted](storms-with-an-operator.md#an-accepted-loss), so that it holds up no later change.
 
 The first build called it only once the index had moved. On real processes that never ended: the new copy of the index waited for the very object that was missing. The roll now comes first.
 
 ## Accepting
 
-An option of `replace` could be given before any loss is known. `cluster accept-loss` is refused until a mover has counted one. It ends the move at that version of the map, so it accepts nothing else, and the map needs no note of it.
+An option of `replace` could be given before any loss is known. `cluster accept-loss` is refused until a mover has counted one. It ends the move at that version of the map, so it accepts nothing else.
 
 ## Why the storms missed it
 
-They never exceed f, and their disks never filled. The simulator now has disks with a size, a list of what is published, a successor's real way of joining, and stories beyond f. One story runs the real collector. Its disks still have no cache, and its storms do not ask the guard.
+They never exceed f, and their disks never filled. The simulator now has disks with a size, a list of what is published, a successor's real way of joining, and stories beyond f. One story runs the real collector. [Storms with an operator](storms-with-an-operator.md) came later.
 
 ## The gap of 27 s
 

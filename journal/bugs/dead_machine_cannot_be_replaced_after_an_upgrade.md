@@ -8,4 +8,6 @@
 
 **Cause, by reading.** `Catalog._begin` notes a disk as emptied if its objects have no receipt, and releases before 0.5.0 left none. The note stays until the node is whole, which takes the dead machine's word.
 
-**Open.** [The script](scripts/dead_machine_cannot_be_replaced_after_an_upgrade.py) shows it.
+**Fix.** A disk without receipts has lost nothing if that release left it whole, and it has every epoch that its catalog listed.
+
+**Test.** `tests/simulation/test_room_for_moves.py`. [The script](scripts/dead_machine_cannot_be_replaced_after_an_upgrade.py) first showed it.

@@ -8,4 +8,6 @@
 
 **Cause.** `without_default_zones` in `cluster/map/changes.py` spares a cluster that was born coded. It tells that by `layouts[0].since == 1`, which no longer holds after any move.
 
-**Open.** [The script](scripts/upgrade_parts_five_zones_that_070_was_given.py) shows it.
+**Fix.** Zones are parted only if the leader's folder shows that a release before 0.7.0 used it.
+
+**Test.** `tests/cluster/map/test_steward.py`. [The script](scripts/upgrade_parts_five_zones_that_070_was_given.py) first showed it.

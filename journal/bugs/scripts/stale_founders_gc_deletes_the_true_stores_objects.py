@@ -103,8 +103,9 @@ def shows(top: Path, running: ExitStack, control: bool) -> bool:
             assert len(store.snapshot("release").scan().read_all()) == CLIPS
         except hedgerow.Unavailable as error:
             print("The pin cannot be read:", error)
-            print(missing := store.check().missing, "objects are missing.")
-            return missing > 0
+            report = store.check()
+            print(harmed := report.missing + report.damaged, "objects are missing or damaged.")
+            return harmed > 0
     return False
 
 
