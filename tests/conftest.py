@@ -1,6 +1,7 @@
 """Fixtures that give a test a store, in a folder and in a cluster."""
 
 import fcntl
+import gc
 import multiprocessing.connection
 import os
 import shutil
@@ -18,6 +19,18 @@ multiprocessing.connection.time = SimpleNamespace(**vars(time))
 
 STARTS_AT_ONCE = 4
 """A cluster costs most of its CPU as it starts."""
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Reporting even an expected failure parses source. Python 3.11.7 breaks if a finalizer does that meanwhile."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class Names:
