@@ -21,7 +21,7 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.folder import marked_id
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.operator import connected
-from hedgerow.cluster.node.protocol import Supervisors
+from hedgerow.cluster.node.protocol import Status, Supervisors
 from hedgerow.cluster.settings import config, ports, seeds, setup
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
@@ -143,6 +143,14 @@ async def _await_whole(cluster: Cluster) -> list[str]:
             if not late or time.monotonic() > deadline:
                 return late
             await asyncio.sleep(_POLL_S)
+
+
+def _is_starting(status: Status | None) -> bool:
+    """On a busy machine, one member's process may answer long after another's."""
+    if status is None:
+        return True
+    has_trouble = status.waiting_for or status.wrong_release() or status.restarts.get("journal")
+    return status.is_voter is False and not has_trouble
 
 
 def _cluster_file(name: str, pid: int | None) -> str | None:
@@ -379,7 +387,7 @@ class Local:
                 if not late:
                     return None
                 waits = [wait for it in statuses if it and (wait := it.wrong_release() or it.waiting_for)]
-                if not waits or None in statuses:
+                if not waits or any(map(_is_starting, statuses)):
                     progressing_at = time.monotonic()
                 elif time.monotonic() - progressing_at > timeout_s:
                     return waits[0]
