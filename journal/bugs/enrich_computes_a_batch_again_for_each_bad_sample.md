@@ -1,11 +1,11 @@
-# `enrich` computes a batch again for each bad sample
+# enrich computes a batch again for each bad sample
 
-Found by a model that tested the fixes of 0.8.0. It is new since 0.7.0.
+**Found by** a model that tested the fixes of enrich.
 
-**Promise.** Workers converge to exactly the missing work.
+**It showed** as 286,390 computed rows for 9,910 values, with 1% of the clips corrupt.
 
-**How it shows.** Of 10,000 samples, `fn` raises on 90. The command computes 286,390 rows for the 9,910 values. 0.7.0 computed 9,913.
+**Cause.** The check for a spoiled process ran a whole batch after each failure.
 
-**Cause.** `Computer._known_good` is the whole first batch, and `_try` calls `fn` on it after each failure of a single row.
+**Fix.** It tries two rows first, and the whole batch only if they fail.
 
-**Open.**
+**Test.** `test_a_bad_sample_costs_a_commands_worker_two_more_rows`, in `tests/enrich/test_enrich_goes_on.py`.

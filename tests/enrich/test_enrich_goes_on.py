@@ -7,11 +7,13 @@ import threading
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from enrich_rig import assert_doubled, double, environment, ids, is_spoiled_by_seven, load, missing, once
 from test_enrich_rules import JOB, Worker, World
 
 from hedgerow import EnrichmentFailed, NotFound, Unavailable
+from hedgerow.client.enrich.compute import Computer
 from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import Sync
 
@@ -140,3 +142,17 @@ def test_reruns_from_python_get_past_a_sample_that_spoils_fn(embedded):
         with pytest.raises(EnrichmentFailed):
             embedded.enrich("main", "p", ["y"], partial(is_spoiled_by_seven, seen=set()), batch_size=4)
     assert missing(embedded, "main") == ids(1, 7)
+
+
+def test_a_bad_sample_costs_a_commands_worker_two_more_rows():
+    sizes = []
+
+    def fn(rows):
+        assert 70 not in rows["x"].to_pylist()
+        sizes.append(len(rows))
+        return double(rows)
+
+    computer = Computer(fn, ["y"], list, [], pytest.fail)
+    for start in 0, 64:
+        computer.compute(pa.table({"id": ids(64, start), "x": range(start, start + 64)}))
+    assert sum(sizes) == 127 + 2

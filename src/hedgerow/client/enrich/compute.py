@@ -140,7 +140,7 @@ class Computer:
     def works_on_a_success(self) -> bool | None:
         """None if there is no earlier success. Several are tried, since some values may not be from this `fn`."""
         samples = self._managed() if self._known_good is None else [self._known_good]
-        for good in samples:
+        for good in [each[:2] for each in samples if len(each) > 2] + samples:
             try:
                 self._call(good)
             except BaseException as error:
