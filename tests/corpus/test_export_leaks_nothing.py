@@ -199,11 +199,15 @@ def test_a_part_that_cannot_be_cut_is_left_out(lab, format):
         ("I use", "Acme", "Acme\u2122"),
         ("ben", "I\u015f\u0131k", "I\u015eIK"),
         ("I am", "Jos\u00e9", "jose"),
+        ("em n\u0103m", "Nam", "Nam"),
         ("I am", "Ann", "\uff21\uff4e\uff4e"),
     ],
 )
 def test_a_name_goes_in_any_script_and_form(tmp_path, rest, name, spelt):
-    said = SAID | {"text": f"{rest} {name}", "custom": {"secret": spelt, "harmless": rest}}
+    said = SAID | {
+        "text": f"{rest} {name}",
+        "custom": {"secret": spelt, "harmless": rest.removesuffix(" n\u0103m")},
+    }
     files = {"cuts.jsonl": jsonl(CUT | {"supervisions": [said]}), "r.wav": wav(1, 2)}
     import_corpus((lab := Lab(tmp_path)).store, write(lab.folder, files), "main")
     lab.store.branch("main").import_rows({"id": ["a"], "text": [rest]}, replace=True)

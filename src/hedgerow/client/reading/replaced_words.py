@@ -73,7 +73,7 @@ def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
         field, words = f"custom.{name}", words_in({name: value})
         is_named = words - said and any(field in each for each in doubts if not isinstance(each, _All))
         is_doubted = words_in(_texts(value)) - said and any(field in each for each in doubts)
-        if words & gone or is_named or is_doubted:
+        if _share_any(words, gone) or is_named or is_doubted:
             went.add(field)
             del custom[name]
     if went:
@@ -130,14 +130,20 @@ def words_in(value: object) -> set[str]:
     words = _word().findall(plain) + [each for each in joined if len(each) >= _LEAST_JOINED_DIGITS]
     if not value.isascii():
         words += (unicodedata.normalize("NFKC", each).casefold() for each in _word().findall(value))
-        words += [bare for each in words if (bare := _without_accents(each))]
         words += map("".join, pairwise(re.findall(f"[{_UNSPACED}]", plain)))
     return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
 
 
+def _share_any(some: set[str], others: set[str]) -> bool:
+    return not set(map(_without_accents, some)).isdisjoint(map(_without_accents, others))
+
+
 def _without_accents(word: str) -> str:
     letters = unicodedata.normalize("NFD", word).replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")
-    return unicodedata.normalize("NFC", "".join(each for each in letters if not unicodedata.combining(each)))
+    return (
+        unicodedata.normalize("NFC", "".join(each for each in letters if not unicodedata.combining(each)))
+        or word
+    )
 
 
 @cache
@@ -158,7 +164,7 @@ def _texts(value: object) -> list[str]:
 def without_words(custom: str | None, words: set[str]) -> str | None:
     """A JSON object, less the fields that have any of these words."""
     fields = _fields(custom)
-    kept = {name: value for name, value in fields.items() if words.isdisjoint(words_in({name: value}))}
+    kept = {name: value for name, value in fields.items() if not _share_any(words, words_in({name: value}))}
     return custom if len(kept) == len(fields) else _as_json(kept)
 
 
