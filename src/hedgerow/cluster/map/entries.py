@@ -14,15 +14,19 @@ def by_id(entries: Sequence[Node], map: Map, me: Node | None = None) -> dict[str
     no machine answers under another's id.
     """
     found = _matched(entries, map, map.machines)
-    if me and found.get(me.id, me).address("front") != me.address("front"):
+    if me and _place(found.get(me.id, me)) != _place(me):
         return _matched(entries, map, ())  # An address has passed from one machine to another.
     return found
+
+
+def _place(node: Node) -> tuple[str, int | None]:
+    return node.host, node.ports.get("front")
 
 
 def _matched(entries: Sequence[Node], map: Map, placed: Sequence[Machine]) -> dict[str, Node]:
     found = {it.id: it for it in entries}
     moved = [it for it in entries if it.name == it.host and not (map.machine(it.id) or map.named(it.name))]
-    by_address = {(it.host, it.ports["front"]): it for it in moved}
+    by_address = {_place(it): it for it in moved}
     known = {it.id: there for it in placed if (there := by_address.get((it.host, it.port)))}
     moved = [it for it in moved if it not in known.values()]
     found = known | found
