@@ -10,6 +10,6 @@ The error names one clip, as it does after a whole run, so nothing says that sou
 **The cause.** `_without_dead_links` raises after 48 wholly dead batches if this worker has computed nothing. Dead links stay missing, so each run meets the same ones first.
 Unlike failures of `fn`, they do not make the worker ask for a batch elsewhere, and a rerun does not go on.
 
-**Fix.** A worker that reaches no source leaves only a run that has other workers. The command lets those go on.
+**Fix.** No worker leaves for dead links, and [every worker gets a try](worker_that_loses_its_mount_gives_up_the_rest.md) of them.
 
 **Test.** `tests/corpus/test_enrich_past_dead_links.py`. [The script](scripts/dead_links_keep_enrich_from_the_sound_samples.py) first showed it.

@@ -8,6 +8,6 @@ Found by a model that tested the fixes of 0.8.0. It is new since 0.7.0.
 
 **Cause.** `_without_dead_links` leaves the run only if the others have committed since it joined, and only after 48 batches. Otherwise one worker uses up every try of each sample, for all of them.
 
-**Fix.** It leaves if there is any other worker, and at the latest when it meets a dead batch again. If all the workers of a command leave so, one more is started.
+**Fix.** At first it left the run if there was any other worker. Now [every worker gets a try](worker_that_loses_its_mount_gives_up_the_rest.md).
 
 **Test.** `tests/corpus/test_enrich_past_dead_links.py`. [The script](scripts/worker_without_the_mount_gives_up_the_others_samples.py) first showed it.

@@ -154,3 +154,23 @@ def test_a_worker_that_looks_elsewhere_gets_samples_that_have_not_failed():
     for _ in range(7):
         assert not worker.sync("elsewhere").errors
         worker.finish()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_linked_audio_is_given_up_only_if_no_worker_can_read_it(seed):
+    draw, world = random.Random(seed), World(60, range(60))
+    workers = [Worker(world, name) for name in "abcde"]
+    unreached = {worker: set(draw.sample(range(60), draw.choice([30, 60]))) for worker in workers}
+    for worker in workers:
+        worker.sync()
+    for worker in draw.choices(workers, [20, 20, 5, 1, 1], k=5000):
+        if not worker.verdict and (batch := worker.take_batch()):
+            addresses = batch.samples.addresses()
+            if (is_dead := np.isin(addresses, list(unreached[worker]))).any():
+                rest = [] if is_dead.all() else [Samples.of(addresses[~is_dead])]
+                worker.done.append(Done(batch.id, rest, unread=Samples.of(addresses[is_dead])))
+                worker.holding.clear()
+            else:
+                worker.finish()
+    assert world.missing == set.intersection(*unreached.values())
+    assert all(set(worker.verdict.reasons) == world.missing for worker in workers)

@@ -1,6 +1,7 @@
 """Two commands share a run. One lacks the corpus's mount, and the other takes 25 s to load its model.
 
 Exits 1 while the bug shows, 0 once it is right, and 2 if its set-up failed. With `--control` both have the mount.
+With `--midway` the one loses it after its first batch.
 """
 
 import os
@@ -21,6 +22,8 @@ def run(rows):
     if not os.path.exists("began"):
         os.mkdir("began")
         time.sleep(25)
+    if os.environ.pop("UNMOUNT", ""):
+        os.system("mount -t tmpfs none c")
     return dict(id=rows["id"], k=[1] * len(rows))
 """
 
@@ -37,6 +40,8 @@ with tempfile.TemporaryDirectory() as folder:
     unmounted = ["unshare", "-Urm", "sh", "-c", 'mount -t tmpfs none c && exec "$@"', "-"]
     if subprocess.run([*unmounted, "true"]).returncode:
         sys.exit(2)
+    if "--midway" in sys.argv:
+        unmounted = ["unshare", "-Urm", "env", "UNMOUNT=1"]
     Path("model.py").write_text(MODEL)
     arguments = "enrich main --producer=p --keys=k --fn=model:run --batch-size=4 --store=store"
     enrich = [PROGRAM, *arguments.split()]

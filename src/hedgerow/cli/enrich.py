@@ -186,8 +186,6 @@ class _Crew:
                     outcome, status = self._reap(pipe)
                     if isinstance(outcome, SourceChanged):
                         dead_links.append(outcome)
-                        if len(dead_links) == self._size > 1 and not signs:  # Each left it to the others.
-                            self._start(0, Life())
                     elif isinstance(outcome, HedgerowError):
                         raise outcome
                     elif outcome:

@@ -19,6 +19,7 @@ HEARTBEAT_SECONDS = 2.0
 LEASE_SECONDS = 8.0
 MAX_BATCH_ROWS = 1 << 16
 MAX_ERROR_NAME = 100
+DEAD_LINK = "no worker could read its linked audio"
 SURVEY_ROWS = 1 << 18
 
 ADDRESS, SIZE, READY, WHOLE = "/address", "/size", "/ready", "/whole"
@@ -127,6 +128,8 @@ class Done(msgspec.Struct, frozen=True, array_like=True):
     """How many samples it left for a later run, of those that pass the filter."""
     rest: int | None = None
     """Where the next page of stale rows starts."""
+    unread: Samples | None = None
+    """Those whose linked audio this worker could not read."""
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):

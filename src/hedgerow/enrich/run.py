@@ -15,8 +15,10 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
+from hedgerow.enrich.dead_links import DeadLinks
 from hedgerow.enrich.lease_clock import LeaseClock
 from hedgerow.enrich.protocol import (
+    DEAD_LINK,
     LEASE_SECONDS,
     SURVEY_ROWS,
     Batch,
@@ -75,6 +77,7 @@ class Run:
         self._foreign: list[tuple[int, int, int]] = []
         """The first address, last address and id of each foreign lease, in order."""
         self._blocked: dict[int, list[Batch]] = {}
+        self._dead_links = DeadLinks()
         self._failed: dict[int, str] = {}
         self._failed_at: dict[int, float] = {}
         self._crashed_at = 0.0
@@ -152,7 +155,7 @@ class Run:
     def _update(self, worker: _Worker, message: Sync) -> None:
         for done in message.done:
             if done.task in worker.leases:
-                self._finish(self._release(worker, done.task), done)
+                self._finish(self._release(worker, done.task), done, message.worker)
         holding = {task.id: task for task in message.holding}
         for unheard_of in worker.leases.keys() - holding.keys():
             self._return(self._release(worker, unheard_of))
@@ -160,7 +163,7 @@ class Run:
             if isinstance(task, Batch) and task.id not in worker.leases:
                 self._lease(worker, Batch(task.id, task.samples, foreign=True))
 
-    def _finish(self, task: Task, done: Done) -> None:
+    def _finish(self, task: Task, done: Done, worker: str) -> None:
         if isinstance(task, Survey):
             self._unfound -= done.gaps
             if done.rest is not None:
@@ -168,6 +171,7 @@ class Run:
         elif task.foreign:
             return
         self._skipped += done.skipped
+        self._dead_links.finish(task.id, worker, done.unread)
         errors = task.errors if isinstance(task, Batch) else 0
         for samples in done.todo:
             if isinstance(task, Survey) and task.recounts:
@@ -208,9 +212,9 @@ class Run:
 
     def _advance(self, worker: _Worker, current: Scope | None) -> bool:
         """End a pass that is complete, and start one if the worker needs it. True if that takes a scope."""
-        if self._pass and not (
-            self._can_survey() or self._leased or self._ready or self._blocked or self._try_again(worker)
-        ):
+        if self._pass and not (self._has_work() or self._try_again(worker)):
+            for address in self._dead_links.drain():
+                self._give_up(address, DEAD_LINK)
             if not self._is_recounting:
                 if not current:
                     return True
@@ -230,6 +234,11 @@ class Run:
             self._begin_surveys(current, recounts=False)
         return not current
 
+    def _has_work(self) -> bool:
+        return bool(self._can_survey() or self._leased or self._ready or self._blocked) or any(
+            self._dead_links.await_a_try(name) for name, it in self._workers.items() if not it.verdict
+        )
+
     def _begin_surveys(self, scope: Scope, recounts: bool) -> None:
         self._pass, self._unsurveyed, self._unfound = scope, scope.rows, scope.gaps
         self._skipped, self._is_recounting = 0, recounts
@@ -244,7 +253,10 @@ class Run:
         if scarce and self._can_survey() and self._surveying < SURVEYS_AT_ONCE:
             task = self._next_survey()
         elif not (scarce and worker.leases):  # Reading ahead must not leave another worker idle.
-            if message.want == "elsewhere":
+            if not self._ready and self._dead_links.await_a_try(message.worker):
+                again = self._dead_links.offer(task_id := self._new_id(), message.worker, message.batch_size)
+                self._push(Batch(task_id, again))
+            elif message.want == "elsewhere":
                 # Samples that have failed soon outnumber the batches, and the last was likely just handed back.
                 places = [place for place, batch in enumerate(self._ready) if not batch.errors]
                 places = places[:-1] or places or [0]

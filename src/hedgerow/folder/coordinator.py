@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from hedgerow.enrich.dead_links import DeadLinks
 from hedgerow.enrich.lease_clock import LeaseClock
 from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
@@ -19,12 +20,15 @@ from hedgerow.storage import stalls
 
 _STATE_CLASSES = {
     Run.__module__: ("Run", "_Worker"),
+    DeadLinks.__module__: ("DeadLinks", "Misses"),
     LeaseClock.__module__: ("LeaseClock",),
     Sync.__module__: ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
     "collections": ("OrderedDict", "deque"),
     "datetime": ("datetime", "timedelta", "timezone"),
 }
 """Only leases are kept, so a file that names a class which has since moved just starts its run afresh."""
+_STATE_VERSION = 2
+"""It rises when a run's state changes shape, so that workers of two releases leave each other's files alone."""
 
 _TURN_SECONDS = LEASE_SECONDS / 2
 _turns: dict[int, threading.Lock] = {}
@@ -47,7 +51,7 @@ class FolderCoordinator:
 
     def _sync(self, message: Sync) -> Reply:
         self._folder.mkdir(exist_ok=True)
-        path = self._folder / f"{message.job.id()}.state"
+        path = self._folder / f"{message.job.id()}-{_STATE_VERSION}.state"
         draft = path.with_suffix(".next")
         while True:
             with _turns.setdefault(os.getpid(), threading.Lock()), take_turn(draft, _TURN_SECONDS) as file:

@@ -40,7 +40,6 @@ class Link:
     ) -> None:
         self.verdict: Verdict | None = None
         self.has_ended_pass = False
-        self.workers = 1
         self._session = session
         self._beside_fn = computer.beside
         self._last = Sync(job, life.name, start, 0, [], batch_size=batch_size, succeeds=life.succeeds)
@@ -132,7 +131,7 @@ class Link:
             self._session.call(GetScope(job.trunk, job.producer, job.keys)) if reply.needs_scope else None
         )
         with self._changed:
-            self._current, self.verdict, self.workers = current, reply.verdict, reply.workers
+            self._current, self.verdict = current, reply.verdict
             self._urgent |= reply.needs_scope
             self.has_ended_pass |= reply.has_ended_pass
             if reply.task:

@@ -44,7 +44,6 @@ _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
 _MOST_REPEATS = 3
 """A sample whose inputs change under one worker more often than this is left for a later run."""
-_MOST_DEAD_BATCHES = 48
 _LISTED = 10
 _REPLACED = "fn failed on a row that has since been replaced"
 
@@ -121,8 +120,6 @@ class _Worker:
         )
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
-        self._dead_link: SourceChanged | None = None
-        self._dead_batches = 0
         self._repeats = Counter[str]()
 
     def run(self) -> EnrichmentReport:
@@ -198,26 +195,18 @@ class _Worker:
         return Done(task.id, list(map(Samples.of, loaded.left)), skipped=loaded.skipped)
 
     def _without_dead_links(self, batch: protocol.Batch) -> Done:
-        """Those samples fail, and the others are handed back.
-
-        A worker that reaches no source may lack a mount. It leaves the run to any others before their tries are spent.
-        """
+        """Those samples are left to other workers, and the rest are handed back."""
         request = protocol.ReadGaps(self._job, batch.samples, ["payload"], self._order.batch_bytes)
         gaps, found = self._session.exchange_links(request)
         assert found is not None
-        dead = {}
+        dead = []
         if LINK in found.column_names:
             linked = found.filter(found[LINK].is_valid())
             fetched = zip(linked[ADDRESS].to_pylist(), fetch(listed(linked[LINK])), strict=True)
-            dead = {address: each for address, each in fetched if isinstance(each, SourceChanged)}
-        self._dead_link = self._dead_link or next(iter(dead.values()), None)
-        self._dead_batches += len(dead) == len(found)
-        is_hopeless = not self._computed and self._dead_batches > (1 if batch.errors else _MOST_DEAD_BATCHES)
-        if self._dead_link and is_hopeless and self._link.workers > 1:
-            raise self._dead_link
-        others = np.setdiff1d(found[ADDRESS].to_numpy(), list(dead))
+            dead = sorted(address for address, each in fetched if isinstance(each, SourceChanged))
+        others = np.setdiff1d(found[ADDRESS].to_numpy(), dead)
         todo = [*([Samples.of(others)] if len(others) else []), *filter(None, [gaps.rest])]
-        return Done(batch.id, todo, failed={address: f"SourceChanged: {it}" for address, it in dead.items()})
+        return Done(batch.id, todo, unread=Samples.of(np.array(dead)) if dead else None)
 
     def _is_in_doubt(self) -> bool:
         return bool(self._computer.streak) or (self._order.life.is_doubted and not self._computed)
@@ -407,12 +396,14 @@ class _Worker:
             rows = self._session.fetch(protocol.ReadGaps(self._job, samples, ["id"]))
             rows = rows.filter(rows[READY])
             failures = {row["id"]: verdict.reasons.get(row[ADDRESS], _REPLACED) for row in rows.to_pylist()}
+            if dead := [
+                at for at in rows[ADDRESS].to_pylist() if verdict.reasons.get(at) == protocol.DEAD_LINK
+            ]:
+                self._read_gaps(0, Samples.of(np.array(dead[:1])))  # It raises, unless the source is back.
             total = verdict.failed - len(verdict.reasons) + len(failures)
             summary = f"fn failed on {total:,} of the samples, which stay missing"
         else:
             return
-        if self._dead_link and self._dead_link.id in failures:
-            raise self._dead_link
         if total:
             named = [f"{sample!r} ({reason})" for sample, reason in list(failures.items())[:_LISTED]]
             message = f"{summary}: {', '.join(named)}{', ...' * (total > len(named))}"
