@@ -199,6 +199,11 @@ def test_a_part_that_cannot_be_cut_is_left_out(lab, format):
         ("I use", "Acme", "Acme\u2122"),
         ("ben", "I\u015f\u0131k", "I\u015eIK"),
         ("I am", "Jos\u00e9", "jose"),
+        ("I am", "Łukasz", "lukasz"),
+        ("I am", "Duc", "Đức"),
+        ("I am", "Søren", "soren"),
+        ("I am", "Sæther", "saether"),
+        ("I am", "Müller", "mueller"),
         ("em n\u0103m", "Nam", "Nam"),
         ("I am", "Ann", "\uff21\uff4e\uff4e"),
     ],
@@ -212,3 +217,14 @@ def test_a_name_goes_in_any_script_and_form(tmp_path, rest, name, spelt):
     import_corpus((lab := Lab(tmp_path)).store, write(lab.folder, files), "main")
     lab.store.branch("main").import_rows({"id": ["a"], "text": [rest]}, replace=True)
     assert "secret" not in (found := exported(lab, "parquet")) and "harmless" in found
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize(("old", "new"), [("el nino", "el niño"), ("le cafè", "le café"), ("él va", "el va")])
+def test_a_correction_of_accents_leaves_the_corrected_words(tmp_path, is_cut, old, new):
+    said = SAID | {"text": old, "custom": {"outdated": old, "proofread": new}}
+    files = {"supervisions.jsonl": jsonl(said), "recordings.jsonl": jsonl(RECORDING)}
+    files = {"cuts.jsonl": jsonl(CUT | {"supervisions": [said]})} if is_cut else files
+    import_corpus((lab := Lab(tmp_path)).store, write(lab.folder, files | {"r.wav": wav(1, 2)}), "main")
+    lab.store.branch("main").import_rows({"id": ["a"], "text": [new]}, replace=True)
+    assert "outdated" not in (found := exported(lab, "parquet")) and "proofread" in found

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import Any
 
-from hedgerow.client.reading.replaced_words import SAID_COLUMNS, without_words, words_in
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS, Rewording, without_words, words_in
 from hedgerow.corpus.model import BadRow
 
 OTHER_FIELDS = "channel", "alignment", "custom"
@@ -74,7 +74,7 @@ def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, A
         kept: dict[str, Any] = {"channel": [0], "alignment": None, "custom": None}
         if len(namesakes := _namesakes(one, stored)) == 1:  # Nothing is kept of words that are replaced.
             old = namesakes[0]
-            kept |= {"channel": old["channel"], "custom": without_words(old["custom"], words[0] - words[1])}
+            kept |= {"channel": old["channel"], "custom": without_words(old["custom"], Rewording(*words))}
             kept["alignment"] = old["alignment"] if old["text"] == whole["text"] else None
         whole |= {name: cell for name, cell in kept.items() if name not in one}
     return found
@@ -96,9 +96,10 @@ def _without_unknown(supervisions: list[dict[str, Any]], columns: dict[str, Any]
     return known
 
 
-def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> set[str]:
+def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> Rewording:
     changes = _changes(supervisions, columns)
-    return words_in([one[name] for one in supervisions for name in changes]) - words_in([*changes.values()])
+    was = words_in([one[name] for one in supervisions for name in changes])
+    return Rewording(was, words_in([*changes.values()]))
 
 
 def _changes(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> dict[str, str | None]:

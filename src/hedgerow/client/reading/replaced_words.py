@@ -12,7 +12,7 @@ from collections.abc import Container
 from contextlib import suppress
 from functools import cache, lru_cache
 from itertools import pairwise
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -28,6 +28,18 @@ _UNSPACED = "\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff"
 _JOINERS = re.compile("[\u00ad\u200c\u200d\u2060]")
 _GROUPED_DIGITS = re.compile(r"\d+(?:[-,./() ]{1,2}\d+)+")
 _LEAST_JOINED_DIGITS = 5
+_MARKED_LETTER = re.compile(r"LATIN SMALL LETTER (?:DOTLESS )?([A-Z])(?: WITH .*)?")
+_OTHER_LETTERS = {"æ": "ae", "œ": "oe", "þ": "th", "ð": "d"}
+_SPELT_OUT = str.maketrans({"ä": "ae", "ö": "oe", "ü": "ue", "ø": "oe", "å": "aa", "đ": "dj"})
+
+
+class Rewording(NamedTuple):
+    was: set[str]
+    said: set[str]
+
+    def shows_in(self, words: set[str]) -> bool:
+        """Whether any is a replaced word, whatever its accents. One that is spelt as it is now said is not."""
+        return not _plain_forms(words - self.said).isdisjoint(_plain_forms(self.was - self.said))
 
 
 def columns_in(schema: pa.Schema) -> list[str]:
@@ -67,13 +79,13 @@ def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
     if not was and not doubts:
         return set()
     said = words_in([row.get(name) for name in SAID_COLUMNS])
-    gone, custom = words_in([old for _, old in was]) - said, _fields(row.get("custom"))
+    rewording, custom = Rewording(words_in([old for _, old in was]), said), _fields(row.get("custom"))
     went = set[str]()
     for name, value in list(custom.items()):
         field, words = f"custom.{name}", words_in({name: value})
         is_named = words - said and any(field in each for each in doubts if not isinstance(each, _All))
         is_doubted = words_in(_texts(value)) - said and any(field in each for each in doubts)
-        if _share_any(words, gone) or is_named or is_doubted:
+        if rewording.shows_in(words) or is_named or is_doubted:
             went.add(field)
             del custom[name]
     if went:
@@ -134,16 +146,20 @@ def words_in(value: object) -> set[str]:
     return {word.lstrip("0") or "0" if word.isdecimal() else word for word in words}
 
 
-def _share_any(some: set[str], others: set[str]) -> bool:
-    return not set(map(_without_accents, some)).isdisjoint(map(_without_accents, others))
+def _plain_forms(words: set[str]) -> set[str]:
+    return {_without_accents(form) for word in words for form in {word, word.translate(_SPELT_OUT)}}
 
 
 def _without_accents(word: str) -> str:
-    letters = unicodedata.normalize("NFD", word).replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")
-    return (
-        unicodedata.normalize("NFC", "".join(each for each in letters if not unicodedata.combining(each)))
-        or word
-    )
+    return unicodedata.normalize("NFC", "".join(map(_bare, unicodedata.normalize("NFD", word)))) or word
+
+
+@cache
+def _bare(letter: str) -> str:
+    """Unicode takes no stroke or hook off a letter, as in "ł". Only its name tells of it."""
+    if marked := _MARKED_LETTER.fullmatch(unicodedata.name(letter, "")):
+        return marked[1].lower()
+    return "" if unicodedata.combining(letter) else _OTHER_LETTERS.get(letter, letter)
 
 
 @cache
@@ -161,10 +177,10 @@ def _texts(value: object) -> list[str]:
     return [value] if isinstance(value, str) else []
 
 
-def without_words(custom: str | None, words: set[str]) -> str | None:
-    """A JSON object, less the fields that have any of these words."""
+def without_words(custom: str | None, rewording: Rewording) -> str | None:
+    """A JSON object, less the fields that have a word that was replaced."""
     fields = _fields(custom)
-    kept = {name: value for name, value in fields.items() if not _share_any(words, words_in({name: value}))}
+    kept = {name: value for name, value in fields.items() if not rewording.shows_in(words_in({name: value}))}
     return custom if len(kept) == len(fields) else _as_json(kept)
 
 
