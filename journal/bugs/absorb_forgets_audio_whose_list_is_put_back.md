@@ -8,6 +8,8 @@ Found by a model that tested the fixes of 0.8.0. It is new since 0.7.0.
 
 **Cause.** `absorbing._make_room` releases every segment that the index could not read, and `_set_aside` renames the branch. `absorbed.find` looks neither in the hidden branch's past nor in `damaged-audio/...`.
 
-**Fixed for a lost commit:** readers also look in the branch that was set aside. **Open for a lost segment,** whose rows must be released before the branch takes a write. Without that, one lost segment stopped all absorbing for good.
+**Fix.** Readers also look in the branch that was set aside, and among the rows that the hidden branch has released. Its history keeps those from the collector, and each was checked against its link's hash. `link absorb` stores such clips again with no source, and until then `check` and backups count them as linked.
+
+Keeping the rows of a lost segment live was the other way. But then one lost segment stops all absorbing, and every backup, for good.
 
 **Test.** `test_a_lost_list_that_is_put_back_serves_again_after_other_clips_were_absorbed`.

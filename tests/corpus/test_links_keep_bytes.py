@@ -13,6 +13,7 @@ from hedgerow.client.admin import links
 from hedgerow.format.links import UNREAD, Link
 from hedgerow.format.payloads import key_of
 from hedgerow.format.segment import MAX_ROWS
+from hedgerow.index import shard
 
 pytestmark = pytest.mark.filterwarnings("ignore:the backup lacks")
 
@@ -97,13 +98,11 @@ def test_and_is_absorbed_again(lab, tmp_path, n):
     assert set_aside
 
 
-GIVEN_UP = pytest.mark.xfail(strict=True, raises=hedgerow.SourceChanged, reason="its rows were released")
-
-
-@pytest.mark.parametrize("is_commit", [True, pytest.param(False, marks=GIVEN_UP)])
+@pytest.mark.parametrize("is_commit", [True, False])
 def test_a_lost_list_that_is_put_back_serves_again_after_other_clips_were_absorbed(
-    lab, tmp_path, n, is_commit
+    lab, tmp_path, n, is_commit, monkeypatch
 ):
+    monkeypatch.setattr(shard, "_LOST_RETRY_SECONDS", 0.1)
     lab.load()
     lab.store.pin(n.main, n.some, where="id == 'large'")
     for copy in losses(lab, tmp_path, is_commit):
@@ -111,6 +110,12 @@ def test_a_lost_list_that_is_put_back_serves_again_after_other_clips_were_absorb
         for name in objects(tmp_path / "store") - objects(copy):
             shutil.copy(tmp_path / "store" / name, copy / name)
         without_source(lab, "main")
+        lab.folder.rename(away := lab.folder.with_name("away"))
+        lab.store.gc()
+        lab.run("link", "absorb", "--timeout", 20)
+        assert lab.store.check().linked == lab.store.backup(copy / "backup").linked == 0
+        assert clips(hedgerow.connect(copy / "backup").snapshot(n.main).scan()) == CLIPS
+        away.rename(lab.folder)
 
 
 def test_a_merge_of_some_stored_clips_mends_their_lost_copy(lab, tmp_path, n):

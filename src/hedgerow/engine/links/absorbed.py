@@ -26,6 +26,7 @@ from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Claims, Mask
 from hedgerow.format.links import LINK, UNREAD, Link
 from hedgerow.format.payloads import APART
 from hedgerow.format.records import ref_in
+from hedgerow.format.states import SEEN
 from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.objects import Lost, Objects
 from hedgerow.util.tasks import map_limited
@@ -50,9 +51,7 @@ async def gather(engine: Engine, runs: Runs, count: int, types: Types) -> dict[s
     if not linked:
         return found
     rows = np.zeros(count, np.int64)
-    for commit in await _heads(engine):
-        if wanted := {at: link for at, link in linked.items() if not rows[at]}:
-            rows[list(wanted)] = await find(engine, list(wanted.values()), commit)
+    rows[list(linked)] = await find_anywhere(engine, list(linked.values()))
     if rows.any():
         try:
             kept = await engine.segments.take(rows, {"payload": pa.binary()})
@@ -96,7 +95,6 @@ async def head(engine: Engine) -> str:
 
 
 async def _heads(engine: Engine) -> list[str]:
-    """Readers also use the branch that was set aside, in case what it lost is back. Nothing else may count on it."""
     entries = (await directory.read(engine, [ABSORBED, SET_ASIDE])).entries
     hidden, aside = (ref_in(entries[name]) for name in (ABSORBED, SET_ASIDE))
     is_untouched = aside and aside.line == line_aside(aside.head)
@@ -112,11 +110,58 @@ async def find(engine: Engine, wanted: Sequence[bytes], at_head: str | None = No
     """The address of the row that says where each link's bytes are, or 0."""
     if not (wanted and (commit := await head(engine) if at_head is None else at_head)):
         return np.zeros(len(wanted), np.int64)
+    return await _find(engine, wanted, commit, _held)
+
+
+async def find_anywhere(engine: Engine, wanted: Sequence[bytes]) -> I64:
+    """As `find`, but also among the rows that were released or set aside as lost, in case they are back.
+
+    No check or backup vouches for those, so they only serve to read the bytes.
+    """
+    rows = np.zeros(len(wanted), np.int64)
+    for commit in await _heads(engine):
+        if len(at := np.flatnonzero(rows == 0)):
+            rows[at] = await _find(engine, [wanted[each] for each in at], commit, _ever_held)
+    return rows
+
+
+async def _held(engine: Engine, hidden: Version, claims: Claims) -> I64:
+    return (await look_up(engine, hidden, claims))[0]
+
+
+async def _ever_held(engine: Engine, hidden: Version, claims: Claims) -> I64:
+    """The row that it holds for each id, or else the last that it held."""
+    rows = np.zeros(len(claims.keys), np.int64)
+    if not hidden.manifest.last:
+        return rows
+    matches = await engine.index.probe(claims, hidden.manifest.last)
+    held = await lookup.find_rows(hidden, matches._replace(lacking=NO_SEGMENTS), len(rows))
+    if held.all():
+        return held
+    every = matches.spread()
+    is_seen = await hidden.states(every.numbers()) & SEEN != 0
+    np.maximum.at(rows, every.queries[is_seen], every.addresses[is_seen])
+    if not rows.all() and len(matches.lacking):
+        unindexed = await engine.log.get(
+            matches.lacking[await hidden.states(matches.lacking) & SEEN != 0].tolist()
+        )
+        names = {each.object for each in unindexed.values()}
+        if len(await _unreadable(engine.objects, names)) < len(names):
+            raise Unavailable("the index has yet to read a list of absorbed audio that is back")
+    return np.where(held != 0, held, rows)
+
+
+async def _find(
+    engine: Engine,
+    wanted: Sequence[bytes],
+    commit: str,
+    look: Callable[[Engine, Version, Claims], Awaitable[I64]],
+) -> I64:
     ids = pa.array(map(links.absorbed_id, wanted), pa.string()).dictionary_encode()
     claims = claim_ids(engine.store.secret, ids.dictionary)
     rows = np.zeros(len(claims.keys), np.int64)
     with suppress(Lost):
-        rows, _ = await look_up(engine, await engine.commits.version(commit), claims)
+        rows = await look(engine, await engine.commits.version(commit), claims)
     confirmed, present = np.zeros_like(rows), np.flatnonzero(rows)
 
     async def confirm(at: I64) -> None:

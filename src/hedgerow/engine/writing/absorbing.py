@@ -5,6 +5,7 @@ So they are collected, repaired, checked and backed up as any audio is, and no c
 
 import os
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -73,6 +74,19 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
         if await _can_be_read(engine, head):
             raise
         await run(lambda attempt: _set_aside(attempt, head), create, write, beside=[SET_ASIDE])
+
+
+async def take_back(engine: Engine, token: str, wanted: Sequence[bytes]) -> bool:
+    """Absorb these links again from any copies that were given up as lost, and are back. True if any is."""
+    rows = await absorbed.find_anywhere(engine, wanted)
+    at = np.flatnonzero((rows != 0) & ~await absorbed.are_lost(engine, rows, secure))
+    back = pa.array(wanted, pa.binary()).take(at)
+    for start, stop in pairwise(
+        segment.part_bounds(payloads.sizes(back), segment.TARGET_BYTES) if len(at) else []
+    ):
+        kept = await engine.segments.take(rows[at[start:stop]], {"payload": pa.binary()})
+        await absorb(engine, token, back[start:stop].to_pylist(), kept["payload"])
+    return len(at) > 0
 
 
 async def _can_be_read(engine: Engine, commit: str) -> bool:

@@ -87,8 +87,13 @@ async def absorb(engine: Engine, permit: Permit, request: links.Absorb, data: pa
 
 
 @handler
-async def secure(engine: Engine, request: links.Secure, data: pa.Table) -> pa.Table:
-    rows = await absorbed.find(engine, (await _whole(data, "link", pa.binary())).to_pylist())
+async def secure(engine: Engine, permit: Permit, request: links.Secure, data: pa.Table) -> pa.Table:
+    wanted = await _whole(data, "link", pa.binary())
+    rows = await absorbed.find(engine, wanted.to_pylist())
+    if not rows.all() and await absorbing.take_back(
+        engine, permit.token, wanted.filter(rows == 0).to_pylist()
+    ):
+        rows = await absorbed.find(engine, wanted.to_pylist())
     return pa.table({"is_safe": (rows != 0) & ~await absorbed.are_lost(engine, rows, securing.secure)})
 
 
