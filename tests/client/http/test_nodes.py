@@ -114,6 +114,46 @@ def test_only_one_node_at_a_time_is_left_in_haste_and_only_if_it_is_silent_to_al
     assert not b.is_missed()
 
 
+@pytest.mark.parametrize("count, expected", [(1, [3]), (5, [1.5, 3, 4.5, 6, 6])])
+def test_patience_grows_with_each_silence_but_that_of_a_node_left_in_haste(clock, count, expected):
+    nodes, *each = nodes_at(*range(count))
+    for node, seconds in zip(each, expected, strict=True):
+        nodes.note_failure(node, TimeoutError())
+        assert nodes.silence_seconds == seconds
+
+
+@pytest.mark.parametrize("count", [5, 9, 13, 15])
+def test_no_call_waits_for_more_than_two_nodes_of_a_silent_minority(clock, count, monkeypatch):
+    def dial(address, *_):
+        asked.append(address)
+        if nodes.all[address] in silent:
+            raise TimeoutError
+        return SimpleNamespace(post=lambda *_: (503, b""), close=list)
+
+    def call(node):
+        began = clock.now
+        while node in silent:
+            until, clock.now = clock.now + nodes.silence_seconds, clock.now + 0.5
+            if not node.is_missed():
+                clock.now = until
+            nodes.note_failure(node, TimeoutError())
+            node = nodes.choose(None, False, node)[1]
+        return clock.now - began
+
+    nodes, *each = nodes_at(*range(count))
+    silent, asked = each[: count // 2], []
+    monkeypatch.setattr(module, "Connection", dial)
+    monkeypatch.setattr(
+        module,
+        "threading",
+        SimpleNamespace(Thread=lambda target, args, daemon: SimpleNamespace(start=partial(target, *args))),
+    )
+    for node in each[count // 2 :]:
+        node.calls.add(object())  # So the silent ones are the cheapest.
+    assert max(call(node) for node in silent if not node.is_down) == 2
+    assert asked.count(each[-1].address) == 1
+
+
 @pytest.mark.parametrize("size", [0, 64 << 20])
 def test_a_call_to_a_missed_node_ends_before_its_deadline_and_its_usual_silence(size):
     with socket.create_server(("127.0.0.1", 0)) as server:
@@ -145,6 +185,7 @@ def test_a_call_outlasts_a_short_silence_while_its_node_is_not_missed():
 
 def test_a_node_that_is_down_gets_no_call_until_it_is_healthy(clock):
     asked, statuses = Counter(), [503, 200]
+    clock.now += time.monotonic()  # A connection compares its deadline with the real clock.
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):

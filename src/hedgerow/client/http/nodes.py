@@ -21,7 +21,8 @@ from hedgerow.api.hosts import MAP_HEADER, MapNews, is_loopback
 from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection
 
 SILENCE_SECONDS = 1.5
-"""How long a node may be silent. It grows with each timeout in a row, so that a crowd of clients backs off."""
+"""How long a node may be silent. It grows with each timeout in a row, so that a crowd of clients backs off.
+One node that is missed is no sign of an overload, and does not count."""
 _MOST_TIMEOUT_FACTOR = 4
 _HASTE_SECONDS = 10.0
 """After one node has timed out, no other is left in haste for this long: two at once are more likely an overload."""
@@ -61,13 +62,23 @@ class Node:
         self._heard_at = monotonic()
 
     def is_missed(self) -> bool:
-        """Whether it is silent to all our calls, while there is another node to turn to and no sign of an overload."""
+        """Whether it is silent to all our calls, while there is another node to turn to and no sign of an overload.
+
+        A second silent node is such a sign. While it is borne, the rest are asked which of them could take its calls.
+        """
         now, others = monotonic(), [node for node in self.nodes.all.values() if node is not self]
-        return (
-            now - self._heard_at >= HASTY_SECONDS
-            and not all(node.is_down for node in others)
-            and all(now - node.timed_out_at > _HASTE_SECONDS for node in others)
-        )
+        if now - self._heard_at < HASTY_SECONDS or not (up := [node for node in others if not node.is_down]):
+            return False
+        if all(now - node.timed_out_at > _HASTE_SECONDS for node in others):
+            return True
+        if len(up) > 1 and now - self.timed_out_at > _HASTE_SECONDS:
+            self.nodes.call_roll(up)
+        return False
+
+    @property
+    def is_present(self) -> bool:
+        """Whether it has been heard since the last roll call."""
+        return self._heard_at >= self.nodes.roll_at
 
     def cost(self) -> float:
         has_refused = monotonic() - self.refused_at < _REFUSAL_SECONDS
@@ -97,6 +108,7 @@ class Nodes:
         self._usual: dict[type, float] = {}
         """For each kind of request, the logarithm of the seconds that it takes."""
         self._timeout_factor = 1
+        self.roll_at = -inf
 
     @property
     def silence_seconds(self) -> float:
@@ -108,9 +120,7 @@ class Nodes:
         """An idle connection to a fit node, or else the node of least cost. `failed` has just failed this caller."""
         for node in self.all.values():
             if node.is_down and node.check_at <= monotonic():
-                node.check_at = inf
-                with suppress(RuntimeError):  # The interpreter is ending.
-                    threading.Thread(target=self._check, args=(node,), daemon=True).start()
+                self._start_check(node)
         if failed:
             node = self._cheapest(failed)
             return self._take([each for each in list(self._idle) if each.address == node.address]), node
@@ -120,6 +130,13 @@ class Nodes:
         if connection:
             return connection, self.all.get(connection.address) or Node(connection.address, self)
         return None, self._cheapest(None)
+
+    def call_roll(self, nodes: list[Node]) -> None:
+        """Seldom, since it costs each a handshake."""
+        if monotonic() - self.roll_at > _HASTE_SECONDS:
+            self.roll_at = monotonic()
+            for node in nodes:
+                self._start_check(node)
 
     def learn(self, news: MapNews, addresses: set[Address]) -> None:
         """Follow the cluster's machines, if the URL named several, and any as the cluster does.
@@ -162,7 +179,8 @@ class Nodes:
         node.failed_at = now = monotonic()
         if isinstance(error, TimeoutError):
             node.timed_out_at = now
-            if not node.is_down:
+            are_most_present = 2 * sum(it.is_present for it in self.all.values()) > len(self.all)
+            if not (node.is_down or node.is_missed() or (are_most_present and not node.is_present)):
                 self._timeout_factor = min(self._timeout_factor + 1, _MOST_TIMEOUT_FACTOR)
         if not node.is_down:
             node.is_down, node.check_at = True, now + _CHECK_SECONDS
@@ -177,6 +195,8 @@ class Nodes:
         nodes = list(self.all.values())
         others = [node for node in nodes if node is not failed] or nodes
         if up := [node for node in others if not node.is_down]:
+            if failed and failed.is_down:
+                up = [node for node in up if node.is_present] or up
             return min(up, key=lambda node: node.cost() + random.random())
         if failed and not failed.is_down and random.random() < 0.5:
             return failed
@@ -202,6 +222,11 @@ class Nodes:
         costs = [node.cost() for node in self.all.values() if not node.is_down]
         return 2 * median_low(costs or [1]) + _SPARE_COST
 
+    def _start_check(self, node: Node) -> None:
+        node.check_at = inf
+        with suppress(RuntimeError):  # The interpreter is ending.
+            threading.Thread(target=self._check, args=(node,), daemon=True).start()
+
     def _check(self, node: Node) -> None:
         """A node that has been down for long is asked less often."""
         try:
@@ -211,6 +236,7 @@ class Nodes:
             ):
                 if connection.post("/health", "", b"", monotonic() + SILENCE_SECONDS)[0] == HTTPStatus.OK:
                     node.is_down = False
+                node.hear()
         finally:
             now = monotonic()
             node.check_at = now + min(max(now - node.failed_at, _CHECK_SECONDS), _LONGEST_CHECK_SECONDS)
