@@ -5,8 +5,9 @@ import functools
 import os
 import random
 import socket
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from unittest.mock import patch
 
 import uvloop
 
@@ -17,6 +18,7 @@ from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects, storage_status
 from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.mover import Mover
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
@@ -163,8 +165,13 @@ class Rig:
         await eventually(lambda: asyncio.sleep(0, len(self.stored.map.layouts) == 1))
         await self.peers.live.fresh()
 
-    async def emptied(self, node):
-        await eventually(lambda: asyncio.to_thread(lambda: not self.held(node)))
+    @asynccontextmanager
+    async def emptying(self, *leavers):
+        """The move that begins inside ends once they hold nothing, since its end voids their last orders to drop."""
+        with patch.object(Mover, "_advance", lambda *_: asyncio.sleep(0)):
+            yield
+            await eventually(lambda: asyncio.to_thread(lambda: not any(map(self.held, leavers))))
+        await self.moved()
 
     async def settled(self, names=()):
         """Wait until every running node is whole, and each object is with its owners and nobody else."""

@@ -228,13 +228,11 @@ async def test_copies_move_when_machines_change_and_stay_readable(rig, before, a
             for name, data in stored.items():
                 assert await rig.objects.get(name) == data
 
-    rig.describe(after, retire)
-    reader = asyncio.create_task(read_forever())
-    for node in set(after.split()) - set(before.split()):
-        await rig.start(node)
-    await rig.moved()
-    for node in retire:
-        await rig.emptied(node)
+    async with rig.emptying(*retire):
+        rig.describe(after, retire)
+        reader = asyncio.create_task(read_forever())
+        for node in set(after.split()) - set(before.split()):
+            await rig.start(node)
     await rig.stop(" ".join(retire))
     await rig.settled(stored)
     assert not reader.done(), reader.exception()
@@ -249,14 +247,13 @@ async def test_a_retiring_machine_keeps_its_copies_until_they_are_taken(rig):
     await rig.start()
     stored = await rig.fill(10)
     await rig.settled(stored)
-    rig.describe("a1 a2", retire=["a1"])
-    await rig.start("a2", keeper=False)
-    await rig.until("a1", lambda status: status.whole and status.misplaced == status.to_move == 10)
-    await asyncio.sleep(1.5)
-    assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
-    await rig.start("a2")
-    await rig.moved()
-    await rig.emptied("a1")
+    async with rig.emptying("a1"):
+        rig.describe("a1 a2", retire=["a1"])
+        await rig.start("a2", keeper=False)
+        await rig.until("a1", lambda status: status.whole and status.misplaced == status.to_move == 10)
+        await asyncio.sleep(1.5)
+        assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
+        await rig.start("a2")
     assert rig.held("a2") == set(stored)
 
 

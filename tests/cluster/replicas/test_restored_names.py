@@ -37,14 +37,13 @@ async def test_a_retiring_machine_keeps_them_until_its_heir_has_them(rig, monkey
     stored = await delete_and_restore(rig)
     await eventually(lambda: asyncio.to_thread(lambda: rig.held("a1") | rig.held("a2") == set(stored)))
     monkeypatch.setattr(placing, "DELETION_SECONDS", 1000)
-    rig.describe("a1 a2", retire=["a1"])
-    await rig.until("a2", lambda status: status.stuck)
-    assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
+    async with rig.emptying("a1"):
+        rig.describe("a1 a2", retire=["a1"])
+        await rig.until("a2", lambda status: status.stuck)
+        assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
 
-    await rig.objects.put_mark(RESTORED)
+        await rig.objects.put_mark(RESTORED)
 
-    await rig.moved()
-    await rig.emptied("a1")
     assert rig.held("a2") == set(stored)
 
 
@@ -72,11 +71,10 @@ async def test_a_retiring_machine_that_missed_a_deletion_is_let_go(rig, monkeypa
     await rig.objects.delete(list(stored))
     assert (missed := rig.held("a1"))
 
-    rig.describe("a1 a2 b c", retire=["a1"])
-    await rig.start()
+    async with rig.emptying("a1"):
+        rig.describe("a1 a2 b c", retire=["a1"])
+        await rig.start()
 
-    await rig.moved()
-    await rig.emptied("a1")
     assert rig.held("a2") == missed
 
 
