@@ -143,7 +143,8 @@ def test_a_node_that_loses_the_bucket_has_failed_and_lets_its_clients_go(tmp_pat
 def restart(cluster_file, text, cluster):
     """Starts the last node with another file, in place of the one that runs."""
     os.kill(pid := cluster["nodes"][-1]["pid"], signal.SIGTERM)
-    eventually(lambda: not psutil.pid_exists(pid) or psutil.Process(pid).status() == "zombie")
+    with suppress(psutil.NoSuchProcess):
+        eventually(lambda: psutil.Process(pid).status() == psutil.STATUS_ZOMBIE)
     cluster_file.write_text(text)
     return [sys.executable, "-m", "hedgerow", "node", cluster_file, "c"]
 
