@@ -189,6 +189,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |
+| [faults-while-machines-change](faults-while-machines-change.md) | The fault runs of 0.7.0 with changes of machines. | Record |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [stricter-witness-on-subsets](stricter-witness-on-subsets.md) | The laws' witness demands each refusal on a subset's branch. | In part: the notes of missed undos have gone. |
 | [ending-the-known-bugs](ending-the-known-bugs.md) | What the redesigns cost in lines and speed, what testers found in them, and what they left. | Record |

@@ -1,58 +1,164 @@
 # The known bugs of 0.7.0
 
-Models that had written none of the code listed these, under the labels below. The list is not settled yet: "not tried" means just that. Each fix's file in [`bugs/`](bugs) names its test.
+Models that had written none of the code listed these, under the labels below. Another that wrote none of the fixes made this table, from the tests and the accounts in [`bugs/`](bugs).
+
+| state | meaning |
+| --- | --- |
+| Fixed | The named test shows it. |
+| Allowed | The manual of 0.7.0 said so already, on the named page. |
+| Impossible | No fix can exist, for the linked or stated reason. |
+| Open | It is in [the README](../README.md#known-issues). |
+| Later | It is speed or a feature. |
+| Not tried | Nobody has tried to repeat it on this code, so it is not settled. |
+
+† marks an expected failure.
 
 ## The list
 
-| entries | state |
-| --- | --- |
-| F2, a supervision's omitted field | Fixed: `test_corpus_omitted_fields.py`. |
-| F3, D1, stale founders | Fixed where any later node is heard: `test_parted_journals.py`. The rest is [impossible](ancestry-of-journals.md), and has an expected failure. |
-| F6, a death costs two batches | Fixed: [no deposits](no-deposits.md). |
-| F7, the founder's test | It passes at 10 ticks and at 30. At 10 its message now comes sooner, and another test has the late one. |
-| F1, H5, a lost index share | The store now recovers alone, and lost nothing in five runs. But it took 98 s on four cores, and no `check` of a million objects has ended. Open, with an expected failure. |
-| F4, dead machines are dialled | Fixed: `test_redials.py`. The run on 15 nodes was not tried. |
-| V1, V2; V3 | Fixed: `test_room_for_moves.py`; `test_failing_members.py`. |
-| D2, links of earlier commits | Fixed: `test_links.py`. |
-| D3, T8, W1, H1, T2, T10, moves beside dead machines | Fixed: `test_last_copies.py`, `test_held_moves.py`. H1 only in the simulator. |
-| D5, a lost pin | Fixed for pins and protections. A lost branch or delete may still go unnoticed. |
-| W2, twin removals | Fixed: `test_anothers_withdrawal.py`. A race, and a note of 0.6.0, are open with expected failures. |
-| W20; H3; H4; H20 | Fixed: `test_exact_or_refused.py`; `test_flaky_log.py`, with T5's seeds; `test_changing_voters.py`; `test_ctrl_c.py`. |
-| W9, W13, W18, H6, H8, H10, H17, T1 | Fixed in part. W13 and H8 have no test. |
-| H2, H7 | [Impossible](two-of-three-must-wait.md). |
-| W3, W4, W10, W11, H9, H14, H15, H19, N1, N3, N4 | Open, with expected failures. No fix was tried. |
-| H11, H16, H18 | Open, with no test. No fix was tried. |
-| W5, W12, W15, W19 | Allowed by the promises on times, lengths, subsets and counts, by reading. |
-| U1 to U4 | The likeliest cause, [kept garbage](bugs/kept_garbage_passes_for_a_loss.md), is fixed. That is unproved, and seed 811 was not run. |
-| U6 | Explained: that run restarts every node during the retirement. |
-| N2, N5 to N10, N19 to N22, N24, U13, P1, P6 | Speed or features, and so left for later. |
-| D12 | The search did not finish. |
-| F5, D4, D6 to D11, D13, W6 to W8, W14, W16, W17, W21, P2 to P5, P7 to P9, H12, H13, H21, N11 to N18, N23, U5, U7 to U12, T3, T4, T6, T7, T9, T11 to T17 | Not tried. |
+| | bug | state | evidence |
+| --- | --- | --- | --- |
+| F1 | Emptied index holders stop the store | Fixed in part | `test_spares.py`. With [spare runs](spare-runs.md) it serves after 23 s, and not 65, of which 17 are the start. `check` found 250,270 objects whole. A million, and 13 machines, were not tried. See H5. |
+| F2 | A supervision's omitted field is lost | Fixed | `test_a_supervision_keeps_what_it_omits` |
+| F3 | Stale founders answer | As D1 | |
+| F4 | Replacing six of 15 nodes is slow | Fixed in part | The dialling is fixed: `test_redials.py`. Seed 811 was not run. |
+| F5 | Journals' loops are held | Fixed | The cause was [handshakes](unreleased/bugs/handshakes_held_the_journals_loop.md): `test_crowd_of_dials.py`. |
+| F6 | A death costs two batches | Fixed | `test_fn_gets_a_batch_only_once_the_last_is_committed`. The test that failed is unchanged. |
+| F7 | The founder's test fails at 10 ticks | Fixed | It runs at 10 and 30, but at 10 its message comes sooner. The late one is in `test_a_founder_that_has_started_a_stale_journal_stops_for_good_at_one_word_from_a_later_voter`. |
+| V1 | Any exception deletes a keeper's catalog | Fixed | `test_a_keeper_that_runs_out_of_descriptors_keeps_its_catalog` |
+| V2 | One object blocks a keeper's feed | Fixed | `test_an_object_that_a_disk_refuses_holds_up_no_later_one_of_the_feed` |
+| V3 | A member goes on after an exception | Fixed | `test_a_member_that_raises_ends_its_process` |
+| D1 | Old voters start a stale store | Fixed in part | Fixed once a later node is heard: `test_parted_journals.py`. The rest is [impossible](ancestry-of-journals.md#what-cannot-be-known): `test_founders_that_are_put_back_whole_and_hear_only_each_other_start_no_stale_journal`†. |
+| D2 | A backup misses the links of earlier commits | Fixed | `test_a_backup_counts_the_links_of_earlier_commits` |
+| D3 | `replace` and `retire` give up last copies | Fixed | `test_last_copies.py`, and on real nodes `test_held_moves.py` |
+| D4 | A copied removal takes equal work | Open | It repeats. |
+| D5 | A cluster misses a lost pin, branch or delete | Fixed in part | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`. Open for a branch or delete after a power cut: `test_and_so_it_does_after_a_power_cut`†. |
+| D6 | Clones of a running machine share a mount | Not tried | It needs virtual machines. `storage.md` excluded it. |
+| D7 | 0.3.0 on another host deletes audio | Open | [It repeats](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md), and nothing in the refs can stop that release: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
+| D8 | A backup trusts the collector about old history | Allowed | `backup.md`: a run reads back what is new or collected, and `--verify` all. It takes a collector that errs, which was not tried. |
+| D9 | One file of a backup holds many objects | Allowed | `backup.md`, likewise. The next run mends it: `test_a_file_that_is_removed_is_made_again`. |
+| D10 | Linked audio dies with its source | Impossible | A link holds no bytes. `promises.md` said so, and `link absorb` stores them. |
+| D11 | No storm changes machines of one zone in mid-move | Fixed | `test_operated_storms.py` |
+| D12 | The model of voters is unfinished | Fixed in part | [Its searches](changing-voters.md) with two members away have ended, with no wrong state. It still lacks races within an election. |
+| D13 | No real NFS or Lustre | Not tried | The tests still use FUSE. |
+| W1 | A dead machine's objects are called absent | Fixed | `test_nothing_is_absent_until_the_dead_machine_is_back` |
+| W2 | A revert ends a twin removal | Fixed | `test_anothers_withdrawal.py`, `test_overtaken_reverts.py`, `test_stored_notes_are_renewed.py` |
+| W3 | An older branch's detaches never arrive | Fixed in part | They are now named, with status 1: `test_so_is_a_detach_that_cannot_be_carried`. `copying.md` allowed that they stay, and that corrections conflict. |
+| W4 | A revert takes the lengths of 0.6.0 | Fixed | `test_a_revert_leaves_the_lengths_that_the_importer_attached_and_no_others` |
+| W5 | Floats in another unit are cut as seconds | Allowed | `corpus-formats.md`: numbers with a point are seconds, unless a name or `--times` says otherwise. |
+| W6 | A copy carries only the net effect | Allowed | `copying.md`. To say more would [send an id that no pin shows](what-a-late-copy-cannot-settle.md). |
+| W7 | A restored row shows what the sender undid | Fixed | `test_a_detached_value_does_not_return_with_its_row` |
+| W8 | Some values are never stale | Allowed | `enrichment.md`, and for moved rows the changelog. Nothing records their inputs. |
+| W9 | Damaged audio is imported | Fixed in part | FLAC and Ogg are held to their checksums: `test_corpus_inside_a_clip.py`. `corpus-formats.md` allowed the rest, which [has none](bugs/damage_inside_a_clip_was_imported.md). |
+| W10 | A fast reader dates later commits | Fixed in part | Between hosts: `test_a_host_that_is_far_ahead_of_the_disk_seals_nothing`. [Impossible](answers-about-a-time.md#the-disk-as-a-third-clock) with one clock: `test_a_snapshot_by_a_fast_clock_dates_no_later_commit`†. |
+| W11 | A commit lands in a span that `log` covered | Fixed in part | Likewise: `test_a_host_that_is_far_behind_the_disk_lands_nothing_in_a_polled_span`, `test_nothing_lands_in_a_span_that_a_fast_clock_has_polled`†. |
+| W12 | A measured length returns with its audio | Allowed | `corpus-formats.md`: it is part of that audio. |
+| W13 | Two equal additions count as one | Fixed | `test_the_same_count_of_nodes_is_refused_beside_a_running_command_and_resumes_an_interrupted_one`, `test_retiring_a_successor_that_has_not_come_says_what_is_left_to_do` |
+| W14 | A rebuild skips a holder that is copying | Fixed | `test_rebuilding_copies.py` |
+| W15 | A detach on a subset keeps no other rows' values out | Allowed | `undoing.md`: it takes the values that the branch has. `test_a_detach_keeps_out_just_what_the_branch_had_until_it_is_reverted` |
+| W16 | A table changes the times of a clip of 0.6.0 | Open | `test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio`† |
+| W17 | An export overrules an edit of `supervisions` | Open | `test_an_edit_of_the_supervisions_alone_is_exported_or_reported`† |
+| W18 | Lightning obeys a stale `seek` | Fixed in part | `test_a_seek_that_is_left_from_the_last_epoch_is_refused`. The skipped `on_train_epoch_end`, and other versions of Lightning, were not tried. |
+| W19 | `unchanged` depends on the order of writes | Allowed | [Each count is true](leads-merges.md) by `concepts.md`: `test_counts_of_raced_merges.py`. |
+| W20 | DuckDB cuts nanoseconds | Fixed | `test_a_span_that_duckdb_would_cut_is_refused_to_it_but_not_to_arrow` |
+| W21 | `enrich` misses a dead worker's count | Fixed | `test_a_commit_counts_just_if_it_landed_though_its_worker_died` |
+| P1, P6 | Rights to links and reads; encryption | Later | |
+| P2 | Redacted words travel in a copy's `custom` | Allowed | It repeats. `copying.md`: a copy has the pin's digest. The receiver's export dropped them. |
+| P3 | An export keeps words in other columns | Allowed | It repeats. `exporting.md`: other columns go as they are. |
+| P4 | A withdrawal cannot reach a side release | Allowed | `copying.md`: it is named. `test_a_withdrawal_that_a_side_release_misses_is_named_until_a_pin_carries_it`. [One that was not](bugs/withdrawal_from_a_third_store_is_lost_unreported.md) is fixed. |
+| P5 | A subset of 0.6.0 keeps a withdrawn sample | Fixed | `test_its_merge_takes_the_sample_that_its_source_had_withdrawn` |
+| P7 | A plain token fills another team's keys | Allowed | `security.md`: `--producers` prevents it. |
+| P8 | Absorbed audio is never freed | Allowed | `linking.md` |
+| P9 | Garbage in an old epoch stays for a while | Allowed | `collector.md`. It does go: `test_garbage_that_comes_back_goes_again_with_no_check`. |
+| H1 | No move ends beside a dead minority | Fixed | On real nodes: `test_one_of_two_dead_machines_is_replaced_though_the_other_three_have_restarted` |
+| H2, H7 | Two of three wait for the third | [Impossible](two-of-three-must-wait.md) | `test_two_of_three_serve_if_one_fails_just_as_another_leaves_or_returns`† |
+| H3 | A bulk merge starves while calls are lost | Fixed | `test_flaky_log.py`, and seeds 17 and 21 of `test_no_note_is_lost` |
+| H4 | A zone fails with two votes | Fixed | `test_two_zones_of_three_go_on_though_the_third_fails_with_two_votes` |
+| H5 | Losing a share's three holders pauses writes | Fixed in part | `test_a_lost_share_is_computed_without_a_read_for_every_write`. The pause is open, with no expected failure: 7.5 s at 2.5 million rows, and 12.1 s at 25 million. |
+| H6 | A move waits for a full disk or a silent machine | Fixed in part | `test_new_machines_relieve_full_disks`, `test_garbage_that_cannot_be_read_is_no_loss_and_is_not_kept`. `repair.md` allowed the wait, and to go on [would lose data](moves-give-nothing-up.md). |
+| H8 | An emptied founder waits | Fixed | `test_an_emptied_founder_comes_back_though_its_file_names_no_other_node` |
+| H9 | A slow front holds back a branch | Fixed in part | `test_without_the_leaders_front_a_wait_does_not_grow_though_no_node_is_quick`. [Open](bugs/slow_follower_stops_all_merges.md) if it reaches no other: `test_a_slow_process_with_no_deputy_holds_no_write_for_over_three_seconds`†. |
+| H10 | So does a slow process of a folder | Fixed in part | `test_the_wait_does_not_grow_for_a_request_with_large_data_either`, `test_nor_does_it_for_other_kinds_of_data`. Open where memory is short: `test_a_process_with_little_memory_leaves_a_large_errand_to_its_holder`, which passes. |
+| H11 | A slow removal holds up every write | Fixed in part | `test_a_slow_removal_holds_up_no_write_that_meets_no_removal`. Open for writes that meet a removal, with no expected failure. |
+| H12 | A paused writer blocks its host | Allowed | `storage.md`: the others end at their timeout. `test_so_does_one_behind_a_paused_writer` |
+| H13 | A folder's call outlasts its timeout | Fixed in part | For `TMPDIR`: `test_so_does_a_call_that_hangs_in_another_thread`. Impossible for a page fault that holds the interpreter's lock, since no Python code can then run. |
+| H14 | A very deep expression crashes Arrow | [Open](bugs/long_arrow_expression_kills_the_callers_process.md) | `test_an_expression_too_deep_for_arrow_to_show_is_refused`† |
+| H15 | `gc` fails on an ext4 that root filled | Fixed in part | `test_garbage_is_freed_whoever_has_filled_an_ext4`. Open where [nothing can be lent](lent-room.md), or the loan is spent: `test_new_branches_leave_the_room_that_deletes_need`†. |
+| H16 | Only one host can collect a full shared disk | Fixed | `test_a_host_without_the_turn_collects_on_a_full_disk_however_large_the_refs` |
+| H17 | Other ways for `gc` to lack room | Fixed | Within H15's limits: `test_the_room_is_given_up_under_a_quota` (simulated), `test_so_it_is_while_another_program_takes_all_room_that_is_freed`, `test_many_programs_that_each_store_little_come_to_hold_room` |
+| H18 | A host killed in a change of turn stops readers | Fixed in part | `test_passing_turns.py`. They are [still refused](bugs/host_killed_in_a_change_of_turn_stops_readers.md) after a late commit of the old host, since nothing says whether it will count. |
+| H19 | A read-only backup is overtaken | [Impossible](bugs/slow_backup_is_overtaken_by_forced_deletes.md) | `test_so_does_one_that_may_not_write_to_the_store`† |
+| H20 | Ctrl-C hangs reading ahead | Fixed | `test_ctrl_c.py` |
+| H21 | A missing codec fails at first use | Fixed | `test_missing_codec.py`. The ARM wheel was not tried. |
+| N1 | Repeated removals store ever more | [Open](a-withdrawal-is-a-marked-removal.md) | `test_removing_the_same_ids_again_stores_no_more_each_time`† |
+| N2, N5 to N10, N19 to N22, N24, U13 | Costs | Later | |
+| N3, N4 | What is older, and copied second, conflicts | [Impossible](what-a-late-copy-cannot-settle.md) | `test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone`†, `test_a_value_that_the_copied_pin_had_replaced_gives_way`† |
+| N11 | `copy` refuses a sound relay | Allowed | `copying.md`: it refuses where corrections may have been lost. |
+| N12 | A removal counts as earlier than a write just before it | Not tried | It is a race, known [by reading](times-follow-landings.md), and ends in a `Conflict`. |
+| N13, N14 | Some times are refused | Allowed | `python-api.md`: an answer about a time never changes. `test_a_reader_that_may_not_write_answers_only_behind_a_later_head_or_a_seal`, `test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other` |
+| N15 | Writes that share a slow disk look hung | Fixed | `test_nor_are_large_writes_that_share_a_slow_disk` |
+| N16 | Old undos refuse more | Allowed | `undoing.md` and the changelog list both, with a way out. |
+| N17 | Exports of a copy drop doubted fields | Allowed | `exporting.md`: with a note. `test_a_copy_that_names_no_fields_exports_only_the_words_of_its_rows` |
+| N18 | Scattered damage is not pieced together | Open | `test_the_object_is_pieced_together`† |
+| N23 | Attaching a stale value leaves it stale | Allowed | It repeats. `concepts.md`: a write leaves what is equal. |
+| U1 to U3 | An object beyond repair, with seed 811 | Not tried | Its [likeliest cause](bugs/kept_garbage_passes_for_a_loss.md) is fixed: `test_unreadable_garbage.py`. |
+| U4 | 34 objects short, with no word from `status` | Not tried | A run now says whose each short object is. See T1. |
+| U5 | Processes took a minute to start | Not tried | |
+| U6 | A gap of 27 s in a retirement | Allowed | It repeats, and [that run restarts every node](moves-give-nothing-up.md#the-gap-of-27-s). The 3 s of `promises.md` are for one node's fault. |
+| U7 | Orphans outlasted two collections | Not tried | |
+| U8 | A rebuild of 25 million rows paused for 24 s | Not tried | With helpers it took 12.1 s. |
+| U9 | `Unavailable` for a refusal | Allowed | `retries.md`: so it is if the first try cannot be stopped. `test_barred_tries.py` |
+| U10 | An epoch stayed listed | Not tried | It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0. `test_deletions.py` has two races. |
+| U11 | `unchanged` 45, and 53 alone | As W19 | |
+| U12 | Memory that was not traced | Not tried, in part | Outside its caches, [the engine stays level](notes-that-versions-share.md) over 8,000 detaches. The front and the shard were not traced. |
+| T1 | Damage waived the demand on `status` | Fixed | It counts as one node's failure: `test_unseen_damage_excuses_only_its_own_node`. |
+| T2 | A storm did not wait for its moves | Fixed | "replace beside the dead", in `test_moves.py` |
+| T3 | Copies are held to properties, and not to one store | Not restored | They still differ, as D4, W6, N3 and N4 say. With no work in the receiver, each must now give its pin: `test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin`. |
+| T4 | Exceptions to a copy's arrival | Fixed in part | `copy_histories.py` tries every base, and excuses only a reverted merge of the same work. That [found a bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md). Its other exceptions stay. |
+| T5 | Failing seeds lay outside the defaults | Fixed | They run. Other storms of `test_moves.py` still have one seed each. |
+| T6 | Upheavals had no limit on gaps | Fixed in part | `test_upheaval_limits.py`. After a restart of all nodes, only the clients' timeout applies. |
+| T7 | A fast clock's test spared `snapshot` | Fixed | The demand is back, as W10's expected failure. |
+| T8 | Moves passed what only a given-up machine had | Fixed | `test_an_object_that_only_replaced_machines_could_complete_is_lost_once_an_operator_accepts_that` |
+| T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
+| T10 | Storms skipped a successor's joining | Fixed | T2's storm and `test_operated_storms.py` join as nodes do. |
+| T11 | The test of marked holders waits | Not restored | `cluster.md` lets another node stand in after 5 s. |
+| T12 | Denied reverts were not replayed or judged | Fixed | `faults/inquest.py`, `test_a_wrong_answer_about_a_whole_commit_is_caught` |
+| T13 | Undoing across subsets lost its tests | Fixed | `test_undoing_across_subsets.py`, `test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060` |
+| T14 | The models did not know measured lengths | Fixed in part | The witness does: `test_laws_on_lengths.py`. The audit does not. |
+| T15 | A backup's test reads fewer packs | Not restored | See D8. |
+| T16 | A retired disk need not be emptied | Fixed | `test_repair.py`, `test_restored_names.py` |
+| T17 | Three checks were weakened, and said to be restored | Not tried | |
 
 ## The bugs of the unreleased work
 
 Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and wrong answer are F2 and F3 above.
 
-| bugs | in this code |
-| --- | --- |
-| `a_move_threw_away_a_damaged_object`, `a_silent_leaver_took_the_last_sound_fragment`, `a_late_gift_slipped_behind_the_census`, `a_spare_was_whole_without_its_share` | Fixed: `test_seams_of_moves.py`. |
-| `object_on_a_dead_machine_is_called_absent`, `kept_garbage_passes_for_a_loss`, `counted-from-the-refs`, `retries_throw_away_what_they_read` | Fixed, as W1, U1's likely cause, D2 and H3. |
-| `a_machine_started_before_it_was_added_never_joins`, `merges_starved_beside_a_former_leader`, `a_snapshot_held_the_journals_loop` | Fixed, with tests. |
-| `dials_bury_a_successor`, `a_successor_was_flooded_with_handshakes`, `a_held_hint_outlived_its_hearer`, `entries_read_ahead_go_stale` | Fixed, with their tests. |
-| `container-taken-for-codec` | Its page is not here. The same mistake in cutting is fixed: `test_parts_against_decoding.py`. |
-| `holders_stay_swamped_after_a_power_cut` | F1. |
-| `a_replacement_by_null_has_two_names` | Open, with an expected failure. Its fix there made other merges conflict. |
-| `a_relay_dropped_copies_for_unread_fragments` | Absent: its test passes on 0.7.0. |
-| `a_sweep_needed_a_temporary_file`, `a_new_mark_had_the_time_of_the_first`, `native_cache_kept_two_links_for_a_key`, `a_failure_waited_for_the_list_that_it_held_back` | Absent, by reading: the code at fault is not here. |
-| `a_list_of_pages_took_forty_times_its_size`, `fronts_that_disagree_on_a_holder`, `handshakes_held_the_journals_loop` | Not run. Their accounts blame unreleased code. |
-| `sends_crept_up_to_their_limit` | 0.7.0 has it too: see [the costs](cost-of-the-fixes-in-080.md#messages). |
-| `waits_meant_for_one_node_were_spent_on_several` | Not tried. It costs only time. |
+| bug | in this code | evidence |
+| --- | --- | --- |
+| `a_move_threw_away_a_damaged_object` | Fixed | `test_the_sound_pages_of_a_damaged_object_outlast_all_its_holders` |
+| `a_silent_leaver_took_the_last_sound_fragment` | Fixed | `test_a_silent_machine_is_not_let_go_for_fragments_that_are_merely_listed` |
+| `a_late_gift_slipped_behind_the_census` | Fixed | `test_no_gift_for_an_old_layout_counts_once_the_taker_has_listed_its_disk_for_a_new_one` |
+| `a_spare_was_whole_without_its_share` | Fixed | `test_a_stand_in_whose_old_disk_had_passed_over_a_copy_fetches_it_again` |
+| `object_on_a_dead_machine_is_called_absent` | Fixed | W1 |
+| `kept_garbage_passes_for_a_loss` | Fixed | `test_unreadable_garbage.py` |
+| `counted-from-the-refs` | Fixed | D2 |
+| `retries_throw_away_what_they_read` | Fixed | H3 |
+| `a_machine_started_before_it_was_added_never_joins` | Fixed | `test_early_newcomer.py` |
+| `merges_starved_beside_a_former_leader` | Fixed | `test_merges_that_wait_beside_a_leader_follow_its_successor` |
+| `a_snapshot_held_the_journals_loop` | Fixed | `test_no_step_of_the_loop_goes_through_all_the_rows_of_a_snapshot` |
+| `dials_bury_a_successor`, `handshakes_held_the_journals_loop` | Fixed | `test_crowd_of_dials.py` |
+| `a_successor_was_flooded_with_handshakes` | Fixed | `test_a_successor_is_seldom_greeted_as_the_machine_that_it_replaced` |
+| `a_held_hint_outlived_its_hearer` | Fixed | `test_index_shares.py` |
+| `entries_read_ahead_go_stale` | Fixed | `test_a_holder_passes_quickly_over_retries_that_were_collected_after_it_read_the_log` |
+| `holders_stay_swamped_after_a_power_cut` | Fixed in part | `test_swamped_holders.py`, and F1 |
+| `a_replacement_by_null_has_two_names` | Fixed in part | `test_a_replacement_is_one_revision_whether_or_not_it_is_typed`. Open for `enrich`, reverts and earlier releases: `test_so_is_one_that_enrich_makes`†. |
+| `waits_meant_for_one_node_were_spent_on_several` | Open | This code has it too. |
+| `sends_crept_up_to_their_limit` | Later | 0.7.0 has it too, for no known reason. [The test's limits were raised](cost-of-the-fixes-in-080.md#messages). |
+| `a_relay_dropped_copies_for_unread_fragments` | Absent, and fixed | There are no relays: `test_no_copies_are_dropped_for_fragments_that_an_earlier_try_left`. Its second half was here: `test_every_object_is_covered_again_in_rows_that_are_too_short_for_its_k_and_then_rests`. |
+| `container-taken-for-codec` | Absent | There is no web page. [The same mistake in cutting](bugs/a_container_was_taken_for_its_codec.md) is fixed. |
+| `a_failure_waited_for_the_list_that_it_held_back`, `a_list_of_pages_took_forty_times_its_size`, `a_new_mark_had_the_time_of_the_first`, `a_sweep_needed_a_temporary_file`, `fronts_that_disagree_on_a_holder`, `native_cache_kept_two_links_for_a_key` | Absent, by reading | The code at fault is not here: lists of merges, pages as sent, marks as hard links, sets that spill, holders that follow in bulk, and the native cache. |
 
 ## Checks that are still owed
 
-- The storms of moves have no cache, no full disks and not the real guard. None checks that calls and bytes stay bounded.
-- `test_hosts.py::test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns[mounted-a local disk]` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
-- `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree, and not since.
-- Beside the first, `test_a_store_that_went_back_and_lost_nothing_is_backed_up_whole[True-parked]` took 601 s and passed, where it takes one. Probably a leftover `DataLoader` was collected while the clock was frozen, as two later hangs showed. `tests/conftest.py` now prevents that. A simulation can swallow pytest's timeout, and a failed story of backups hangs.
-- A reviewing model found these looser: `laws/witness.py` and `withdrawn.py`, which accept either answer where a withdrawal may be renewed; WMA's length in `test_corpus_cut_short.py`; one story of `test_corpus_after_a_copy.py`; the planted faults of `test_changing_voters.py`; and the reach of `test_cold_starts.py` and `replica_rig.py`. So are `test_starvation.py` and `test_bench_wire.py`.
-- `containers.py` stays, for truncation and AMR. The script for a second upgrade after going back must restore `secrets/` too.
+- `test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
+- `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree. [An impatient `up`](bugs/up_gave_up_on_a_member_that_was_starting.md) may have been the cause.
+- A reviewing model found these looser than in 0.7.0: WMA's length in `test_corpus_cut_short.py`, one story of `test_corpus_after_a_copy.py`, `test_starvation.py` and `test_bench_wire.py`. That story's bug is open: `test_the_receiver_may_import_it_again`†.

@@ -24,7 +24,7 @@ The first guard measured growth from the oldest layout. A model that tested it f
 | Look for each published object by name | Chosen. Ledgers, op records and the log give the names, and no commit or audio is read. |
 
 The first plan called this roll only if a keeper had noted a doubt. But an earlier move may have passed an object that only a dead machine could complete, and its traces may be gone since. So it is called whenever a machine leaves that was given up.
-[An accepted loss is noted](storms-with-an-operator.md#an-accepted-loss), so that it holds up no later change.
+[An accepted loss is noted](bugs/old_loss_holds_up_every_replacement.md), so that it holds up no later change.
 
 The first build called it only once the index had moved. On real processes that never ended: the new copy of the index waited for the very object that was missing. The roll now comes first.
 
@@ -34,7 +34,7 @@ An option of `replace` could be given before any loss is known. `cluster accept-
 
 ## Why the storms missed it
 
-They never exceed f, and their disks never filled. The simulator now has disks with a size, a list of what is published, a successor's real way of joining, and stories beyond f. One story runs the real collector. [Storms with an operator](storms-with-an-operator.md) came later.
+They never exceed f, and their disks never filled. The simulator now has disks with a size, a list of what is published, a successor's real way of joining, and stories beyond f. One story runs the real collector. Storms with an operator, in `tests/simulation/test_operated_storms.py`, came later.
 
 ## The gap of 27 s
 

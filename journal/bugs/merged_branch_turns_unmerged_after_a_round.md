@@ -12,4 +12,6 @@
 It shows only for a copy of the job, after the origin is deleted by force, and merging the copy again mends it. Reading the record would add a call to every job's delete, which a test forbids.
 A guard on the record's value needs the depth of the merge, which that process does not know.
 
-**Tests.** `tests/simulation/test_merged_stays_merged.py`. `test_a_copy_of_a_job_that_was_merged_twice_and_deleted_at_once` is the expected failure.
+**Tests.** `tests/simulation/test_merged_stays_merged.py`. `test_a_copy_of_a_job_that_was_merged_twice_and_deleted_at_once` was the expected failure.
+
+**Fixed since** by a walk from every head before a branch is called not merged. That test passes.

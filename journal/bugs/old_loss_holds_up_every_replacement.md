@@ -6,6 +6,6 @@
 
 **Cause.** Nothing recorded what `accept-loss` had accepted.
 
-**Fix.** The map notes it, and forgets each object that is back or deleted. That is a new field, of up to 13 KB. See [the choice](../storms-with-an-operator.md#an-accepted-loss).
+**Fix.** The map notes it, and forgets each object that is back or deleted. That is a new field, of up to 13 KB.
 
 **Test.** `tests/simulation/test_commands.py`.

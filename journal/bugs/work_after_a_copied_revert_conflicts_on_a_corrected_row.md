@@ -8,4 +8,6 @@
 
 **Cause.** `LaterCopy._set` leaves the detach out for every row that is `revised`, to spare the values of earlier payloads, also where there is no earlier payload.
 
-**Open.** [The script](scripts/work_after_a_copied_revert_conflicts_on_a_corrected_row.py) shows it.
+**Fix.** A detach can name one payload of each id, so the copy sends it for these rows too.
+
+**Test.** `test_so_does_a_value_of_a_corrected_row`, in `tests/client/admin/test_copy_infers_nothing.py`. [The script](scripts/work_after_a_copied_revert_conflicts_on_a_corrected_row.py) first showed it.
