@@ -121,7 +121,7 @@ async def find_anywhere(engine: Engine, wanted: Sequence[bytes]) -> I64:
     rows = np.zeros(len(wanted), np.int64)
     for commit in await _heads(engine):
         if len(at := np.flatnonzero(rows == 0)):
-            rows[at] = await _find(engine, [wanted[each] for each in at], commit, _ever_held)
+            rows[at] = await _find(engine, [wanted[each] for each in at.tolist()], commit, _ever_held)
     return rows
 
 
