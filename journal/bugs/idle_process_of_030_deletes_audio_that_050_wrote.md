@@ -11,5 +11,12 @@
 **Test.** `tests/storage/test_earlier_releases.py`.
 
 **It came back** with [generations](../a-generation-for-each-turn.md), on a shared mount: only the new generation got the trigger, and the old process went on with the file that it had open. The file that is left now gets it too.
-A process of 0.3.0 on *another* host shares no index, and sees no trigger, as under 0.6.0. Stop it before upgrading.
-With 0.3.0 itself on a second `bindfs` mount, a new object was gone within 150 s. It reads no page again that it has cached, so nothing in the file can stop it. That case is an expected failure.
+A process of 0.3.0 on *another* host shares no index, and sees no trigger, as under 0.6.0.
+With 0.3.0 itself on a second `bindfs` mount, a new object was gone within 150 s. It reads no page again that it has cached, so nothing in the file can stop it.
+
+**The fix for another host** uses the one thing that 0.3.0 does look at. Its collector runs only while `index/STORE-ID` exists, and each call opens the store again if that is gone. Later releases kept that very name, as that of the first history.
+Now a folder's first stamp names its history anew, so the old index folder is removed before the first write, and never made again. A mount may show it for another minute, so 16 epochs are skipped first, which that collector would have to sweep one by one.
+[The script](scripts/idle_process_of_030_on_another_host.py) runs 0.3.0 on a mount that caches for a minute. It lost the new clip before the fix. With it the clip reads, and the old program's write is refused.
+The test is `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`.
+
+**Open.** Until its mount shows the removal, the old process has seen nothing of ours. A write that it confirms in that time is lost, and what it collects may include metadata that it has replaced. That is the expected failure in `test_earlier_releases.py`. The fix also comes too late for a store that 0.4.0 to 0.7.0 has written to.

@@ -438,3 +438,17 @@ def test_a_second_try_at_accepting_a_mix_up_reports_it_and_gives_up_no_op_record
     assert len(tries) == 2
     assert start(path).check().missing == 1
     assert op_id in accept(path)
+
+
+def test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs(tmp_path):
+    """It runs while its index folder is there, and each round sweeps one more epoch of all that it does not know."""
+    write(path := tmp_path / "store", "a")
+    unmark(path)
+    [its_index], before = (path / "index").iterdir(), objects(path)
+    (its_index / "1-2.run2").touch()
+    for name in "bc":
+        write(path, name)
+        assert not its_index.exists()
+    assert int(min(objects(path) - before)[:8], 16) > int(max(before)[:8], 16) + 60 / 5 + 2
+    for name in "abc":
+        assert_reads(path, name)

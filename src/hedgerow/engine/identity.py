@@ -166,6 +166,7 @@ async def stamp(
     *,
     accept: bool = False,
     salvaged: bool = False,
+    renames: bool = False,
     why: str = _SALVAGED,
     guards: Mapping[str, Guard] = {},
     beside: Mapping[str, bytes | None] = {},
@@ -174,11 +175,12 @@ async def stamp(
 
     Refs that have gone back in time start a new history. With `accept`, all else among the objects becomes garbage.
     So do `salvaged` ones, whose loss no mark need show. The operator is then told `why`.
+    If it `renames`, a store that was never stamped gets a history that is not named after the store.
     The changes `beside` it are in its transaction. With `guards`, it tries that only once.
     """
     while True:
         found = await survey(refs, objects, store)
-        history = _stamped(found, accept, why if salvaged else "")
+        history = _stamped(found, accept, why if salvaged else "", renames)
         # Where marks cannot be written, the refs must not run on until they have forgotten the last that was.
         needed = found.identity.history.mark if history.mark.stamps else history.mark
         if needed not in found.marks and not (history.mark.stamps and found.strangers):
@@ -187,7 +189,7 @@ async def stamp(
         if found.identity.store.version < VERSION:  # From now on, older releases refuse the store.
             changes[records.STORE] = encode(replace(found.identity.store, version=VERSION))
         has_forked = history.mark.history != found.identity.history.mark.history
-        if has_forked:
+        if has_forked and found.identity.revision:
             changes[records.STORE] = encode(replace(found.identity.store.next(), version=VERSION))
         if await refs.commit({**guards, HISTORY: found.identity.revision}, {**changes, **beside}):
             if history.mark.stamps:
@@ -215,10 +217,12 @@ async def stamp_if_any_unheld(refs: Refs, objects: Objects, store: Store) -> Non
         await stamp(refs, objects, store)
 
 
-def _stamped(found: Survey, accept: bool, lost: str) -> History:
+def _stamped(found: Survey, accept: bool, lost: str, renames: bool) -> History:
     identity, last = found.identity, found.identity.history.mark
     if not identity.revision:
-        return History(last._replace(nonce=_random()), kept=found.kept)
+        return History(
+            last._replace(history=_random() if renames else last.history, nonce=_random()), kept=found.kept
+        )
     ended, history = dict(identity.history.ended), last.history
     if lost or any(mark.history == history for mark in found.strangers):
         ended[history], history = last.stamps, _random()

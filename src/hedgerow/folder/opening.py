@@ -8,6 +8,7 @@ from pathlib import Path
 from time import monotonic
 
 from hedgerow.backup.sealed import SealedObjects, SealedRefs
+from hedgerow.collect import epochs
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
@@ -34,6 +35,8 @@ BACKUP_LOCK = "backup.lock"
 CACHE_BYTES = 2 << 30
 STAMP_SECONDS = 1.0
 """A process stamps before its first write, and before any other that comes this long after a stamp."""
+_SKIPPED_EPOCHS = 16
+"""A collector of 0.3.0 sweeps an epoch in 5 s at the fastest, and its mount may show a removed folder for a minute."""
 _LASTING = (
     errno.EEXIST,
     errno.ENOTDIR,
@@ -121,7 +124,7 @@ class OpenFolder:
         if self._is_there() and (is_first or is_due or monotonic() - self._seen_at > STAMP_SECONDS):
             await self._look()
             if self._is_there() and (is_first or (writes and self._seen.is_older_than(STAMP_SECONDS))):
-                await identity.stamp(self.engine.refs, self.engine.objects, self.engine.store)
+                await self._stamp()
                 await self._look()
                 self._has_stamped = True
                 if is_first and self._is_there():
@@ -143,6 +146,17 @@ class OpenFolder:
 
     def outdate(self) -> None:
         self._is_outdated = True
+
+    async def _stamp(self) -> None:
+        """The first also stops any process of 0.3.0 on another host, which sees none of our changes to the refs.
+
+        It goes on while there is an index folder with the store's id, and the history's new name has that removed.
+        """
+        refs, objects, store = self.engine.refs, self.engine.objects, self.engine.store
+        if not self._seen.revision and not (await identity.survey(refs, objects, store)).kept:
+            for _ in range(_SKIPPED_EPOCHS):
+                await epochs.open_next(refs)
+        await identity.stamp(refs, objects, store, renames=True)
 
     async def _look(self) -> None:
         try:
