@@ -1,0 +1,11 @@
+# `--link` under `--replace` mends no link
+
+**Found by** a model that tested the clients.
+
+**It showed** as a pin that stays unreadable after the mend that the guide advises for a renamed file. A manifest's path changes with the name, so the import needs `--replace`. 0.7.0 has it too.
+
+**Cause.** `links.mend` looks only at commits with `unchanged` rows, and at the links that the new commit shows. A replaced row has the new link.
+
+**Fix.** None yet.
+
+**Test.** `scripts/link_under_replace_mends_no_link.py`.
