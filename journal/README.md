@@ -186,6 +186,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands, but its model is now that of the second checker. Its runs were of 0.3.0 and earlier. |
 | [disagreements](disagreements.md) | Where two documents disagreed, the stronger reading holds. | Stands |
 | [stricter-checkers](stricter-checkers.md) | A stall fails the fault test, and the audit demands one answer to each question. | Stands |
+| [rulings-on-checks](rulings-on-checks.md) | Which checks are as strict as in 0.7.0, and as their promises. | Record |
 | [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |

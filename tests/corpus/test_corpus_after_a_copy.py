@@ -7,6 +7,9 @@ import hedgerow
 from hedgerow.corpus import import_corpus
 
 WHERES = pytest.mark.parametrize("where", [None, "id != 'nobody'"], ids=["whole", "subset"])
+AS_A_RESTORE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a copy carries the revert of a removal as a restore"
+)
 
 
 class Stores:
@@ -56,12 +59,7 @@ def test_clips_whose_import_was_reverted_can_be_imported_rightly(stores, where, 
     assert stores.import_again("v2")[at] == ["first", "one"]
 
 
-@WHERES
-@pytest.mark.parametrize("is_sent_between", [False, True])
-@pytest.mark.parametrize(
-    "story", ["remove", "revert remove", "remove revert", "remove undo undo", "remove undo revert"]
-)
-def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_between, where):
+def imported_after(stores, story, is_sent_between, where):
     last = None
     for number, step in enumerate(story.split()):
         if number and is_sent_between:
@@ -71,8 +69,20 @@ def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_betwee
         else:
             last = stores.lab.revert((last if step == "undo" else stores.merged).id, "main")
     stores.send("v2", where)
-    if story == "remove undo revert":  # That frees it, but a copy carries the undo as a restore.
-        received = ["first"] if is_sent_between else ["first", "one"]
-        assert stores.import_again("v2") == [["first", "one"], received, received]
-    else:
-        assert stores.import_again("v2") == [["first"]] * 3
+    return stores.import_again("v2")
+
+
+@WHERES
+@pytest.mark.parametrize("is_sent_between", [False, True])
+@pytest.mark.parametrize("story", ["remove", "revert remove", "remove revert", "remove undo undo"])
+def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_between, where):
+    assert imported_after(stores, story, is_sent_between, where) == [["first"]] * 3
+
+
+@WHERES
+@pytest.mark.parametrize(
+    ("is_sent_between", "asked"), [(False, 3), (True, 1), pytest.param(True, 3, marks=AS_A_RESTORE)]
+)
+def test_one_whose_removal_was_reverted_is_not_withdrawn(stores, is_sent_between, asked, where):
+    found = imported_after(stores, "remove undo revert", is_sent_between, where)
+    assert found[:asked] == [["first", "one"]] * asked

@@ -151,7 +151,7 @@ def run(seed, settings=(), spare_the_first=True, kind=Story):
                     made.append((copy_of(folder), told))
 
         running = asyncio.create_task(story.run())
-        while not story.tasks[3:]:
+        while not (story.tasks[3:] or running.done()):
             await asyncio.sleep(0.1)
         await back_up_often()
         await running

@@ -147,7 +147,7 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
 
         async def overtaken(proposal):
             await history.merge("first", "main")
-            assert await land(replace(proposal, reserve_seconds=100, rests_on_history=False)) is None
+            assert await land(replace(proposal, reserve_seconds=100)) is None
             was_stale.set()
             await asyncio.sleep(3 if fate == "it gives up" else 20)
             raise Unavailable("it gave up")

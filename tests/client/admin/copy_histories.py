@@ -1,11 +1,12 @@
 """Random work in three stores, with copies between them. Each copy and merge is held to four properties.
 
-- **Exact:** a copy succeeds with the pin's content, wherever it was stopped.
+- **Exact:** a copy succeeds with the pin's content, wherever it was stopped. Only relayed work is refused, for a pin
+  that it missed.
 - **No leak:** no request to the receiver holds an id, payload or value that it lacks and the pin does not show.
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
-  sender, be that a conflict. A cell may differ only for an undo that one store's pin has and the other's lacks: a
-  removal in the receiver's, one in the sender's of a sample that the pin shows, or what either store undid before it
-  made that pin by a filter or revert.
+  sender: the same conflicts, and the same content once those are settled. One store alone may refuse or leave out a
+  cell only if an earlier pin has its removal there alone, or has reverted its merge, or was made there by a filter
+  after that cell was undone.
 - **Stays:** no plain merge brings back a withdrawn id, unless someone who saw the withdrawal did.
 
 Run as a program under a release, it adds that release's fixture of histories that have begun.
@@ -60,6 +61,98 @@ def is_withdrawn(store, ref, id):
     from hedgerow.client.admin.copying.ids import Ids, withdrawn
 
     return bool(withdrawn(store.snapshot(ref), Ids.of([pa.table({"id": [id]})])))
+
+
+def pin_message(store, name):
+    return next(each.message for each in store.refs() if each.name == name)
+
+
+def cells(store, ref):
+    """By id and key, which is None for the row."""
+    found = {}
+    for id, row in content(store, ref).items():
+        found[id, None] = repr(sorted(it for it in row.items() if "/" not in it[0]))
+        found |= {(id, name[2:]): repr(value) for name, value in row.items() if "/" in name}
+    return found
+
+
+class Trial:
+    """One store's merge of a pin into a branch of an earlier one. After a conflict it prefers the pin."""
+
+    def __init__(self, store, pin, base, branch, built_on=()):
+        self.store, self.pin, self.base, self.built_on = store, pin, base, built_on
+        self.refusals, self.merged = [], None
+        store.create_branch(branch, base)
+        for prefer in None, "source":
+            try:
+                store.merge(pin, branch, prefer)
+                self.merged = cells(store, branch)
+                break
+            except hedgerow.Conflict as conflict:
+                self.refusals.append(conflict)
+        store.delete_branch(branch, force=True)
+        named = [{(it["id"], it["key"]) for it in each.cells.to_pylist()} for each in self.refusals]
+        self.conflicts, self.unsettled, *_ = *named, set(), set()
+
+    def __str__(self):
+        return f"{self.refusals} {self.merged}"
+
+    def differences(self, other):
+        """Each cell that only this store refuses or leaves out, with the reason that the manual gives, if any."""
+        if other.has_reverted_the_work():  # That refusal comes before any cell is looked at.
+            return
+        for cell in self.conflicts - other.conflicts | self.unsettled - other.unsettled:
+            if not cell[0]:
+                yield cell, self.has_reverted_the_work() and "reverted merges"
+            elif cell in self.unsettled:
+                yield cell, self.is_stale(*cell) and "stale for a subset"
+            else:
+                yield cell, self.is_unseen_by(other, *cell) and "conflicts with unseen removals"
+        if None in (self.merged, other.merged):
+            return
+        for cell, value in other.merged.items() - self.merged.items():
+            if cell in self.merged:
+                yield cell, False
+            elif value == (cells(self.store, self.base) | cells(self.store, self.pin)).get(cell):
+                yield cell, self.is_unseen_by(other, *cell) and "left out by unseen removals"
+            else:
+                is_restored = (cell[0], None) in other.conflicts - self.conflicts
+                yield cell, is_restored and other.had_hidden(cell, value) and "keys of restored rows"
+
+    def had_hidden(self, cell, value):
+        removals = [it for it in origins(self.store, self.base, cell[0]) if it.is_removal and not it.key]
+        before = [cells(self.store, it.commit.parents[0]).get(cell) for it in removals]
+        return cell[0] not in content(self.store, self.base) and value in before
+
+    def removals(self, pin, id, key):
+        """Of this cell or its row, each with what it took if that showed."""
+        found = Counter(["withdrawn"] * is_withdrawn(self.store, pin, id))
+        for each in origins(self.store, pin, id):
+            if each.is_removal and each.key in (None, key):
+                found[each.key, cells(self.store, each.commit.parents[0]).get((id, each.key))] += 1
+        return found
+
+    def is_unseen_by(self, other, id, key):
+        """The side that lacks the cell has a removal of it only here. A copy has those of its bases."""
+        sides = {self.pin: self.built_on, self.base: [self.base]}
+        pins = [it for side in sides if (id, key) not in cells(self.store, side) for it in sides[side]]
+        return any(self.removals(it, id, key) - other.removals(it, id, key) for it in pins)
+
+    def is_stale(self, id, key):
+        """This store made the base by a filter that rejected the sample, after this cell was replaced or removed."""
+        subset = next(self.store.log(self.base))
+        past = origins(self.store, subset.parents[0], id) if subset.is_subset else []
+        return id not in content(self.store, self.base) and any(
+            it.key == key and it.state not in ("current", "equal") for it in past
+        )
+
+    def has_reverted_the_work(self):
+        work = {each.id for each in self.store.log(self.pin, merged=True)}
+        return any(
+            work.intersection(next(self.store.log(it.reverted)).parents[1:])
+            for it in self.store.log(self.base, merged=True)
+            if it.reverted and it.id in str(self.refusals)
+        )
 
 
 class History:
@@ -221,7 +314,8 @@ class History:
             with self.listening(receiver) as heard:
                 copied, pin = self.copy(sender, name, receiver), sender.snapshot(name)
         except hedgerow.HedgerowError as refusal:
-            assert "by way of a store" in str(refusal) or not self.is_checked, "exact"
+            if self.is_checked:
+                self.require_a_gap(at, to, name, str(refusal))
             self.tally["refused relays"] += 1
             return
         assert (copied.digest(), copied.schema, copied.keys()) == (pin.digest(), pin.schema, pin.keys()), (
@@ -265,74 +359,52 @@ class History:
             self.tally["stops"] += 1
         return sender.copy(name, receiver)
 
-    def require_arrival(self, at, to, name):
-        sender, receiver = self.stores[at], self.stores[to]
-        past = {each.id for each in sender.log(name, merged=True)}
-        shared = [each for each in self.pins[at] if each in self.pins[to]]
-        bases = [
+    def earlier(self, at, name):
+        """The pins of a store that one of them grew from, with itself and the subsets of its past."""
+        store = self.stores[at]
+        past = {each.id for each in store.log(name, merged=True)}
+        return [
             each
-            for each in shared
-            if past & {(head := next(sender.log(each))).id, *head.parents[: head.is_subset]}
+            for each in self.pins[at]
+            if past & {(head := next(store.log(each))).id, *head.parents[: head.is_subset]}
         ]
 
-        def is_unseen(id, key):
-            """The removal of a value explains that key alone."""
+    def missed(self, at, copy):
+        """The pins that a store lacked when it got a copy, which grew from them or has withdrawn what they show."""
+        found, new = set(), {copy}
+        while new:
+            found |= new
+            new = {
+                it for by in PLACES for pin in new & {*self.pins[by]} for it in self.earlier(by, pin)
+            } - found
+        everywhere = [(self.stores[each], pin) for each in PLACES for pin in self.pins[each]]
+        gone = {id for it, pin in everywhere if pin in found for id in self.rows if is_withdrawn(it, pin, id)}
+        found |= {pin for it, pin in everywhere if gone & content(it, pin).keys()}
+        return found - {*self.pins[at][: self.pins[at].index(copy)]}
 
-            def removals(store, pin):
-                """Each with what it took, if that showed."""
-                found = Counter(["withdrawn"] * is_withdrawn(store, pin, id))
-                for each in origins(store, pin, id):
-                    if each.is_removal and each.key in (None, key):
-                        had = content(store, each.commit.parents[0]).get(id, {})
-                        row = {name: value for name, value in had.items() if "/" not in name}
-                        found[each.key, repr(had.get(f"p/{each.key}") if each.key else row)] += 1
-                return found
+    def require_a_gap(self, at, to, name, refusal):
+        """The refusal names an earlier pin that the work had missed when it came here, or that it would skip now."""
+        assert "by way of a store" in refusal, f"exact: {refusal}"
+        ours, theirs, earlier = self.pins[at], self.pins[to], self.earlier(at, name)
+        named = {each for each in ours + theirs if repr(each) in refusal}
+        copies = [each for each in earlier if "Copy of commit" in pin_message(self.stores[at], each)]
+        assert copies and named & {*theirs}, f"exact: {refusal}"
+        if skipped := named - {*theirs}:
+            assert skipped <= {*copies} - {name}, f"exact: {refusal}"
+        else:
+            assert named <= {it for copy in copies for it in self.missed(at, copy)}, f"exact: {refusal}"
+        assert name not in {each.name for each in self.stores[to].refs()}, "exact"
 
-            sides = [(receiver, sender), (sender, receiver)][: 1 + (id in content(sender, name))]
-            return id and any(
-                removals(one, each) - removals(other, each) for each in bases for one, other in sides
-            )
-
-        def is_stale(store, id, base):
-            """It made that subset, and so knows what became of the samples that it left out."""
-            subset = next(store.log(base))
-            past = origins(store, subset.parents[0], id) if id and subset.is_subset else []
-            return id not in content(store, base) and any(it.state not in ("current", "equal") for it in past)
-
-        def unexplained(store, base, refusal):
-            work, cells = {each.id for each in store.log(name, merged=True)}, refusal.cells.to_pylist()
-            reverts = [it for it in store.log(base, merged=True) if it.reverted and it.id in str(refusal)]
-            if any(work.intersection(next(store.log(it.reverted)).parents[1:]) for it in reverts):
-                # That store has reverted a merge of this work. Such a refusal names no sample.
-                cells = [each for each in cells if each["id"]]
-            return {(each["id"], each["key"]) for each in cells if not is_stale(store, each["id"], base)}
-
+    def require_arrival(self, at, to, name):
+        bases = [each for each in self.earlier(at, name) if each in self.pins[to]]
         for base in bases:
-            home, away = (self.try_merge(store, name, base) for store in (sender, receiver))
-            if isinstance(home, Exception):
-                differing = set() if isinstance(away, Exception) else unexplained(sender, base, home)
-            elif isinstance(away, Exception):
-                differing = unexplained(receiver, base, away)
-            else:
-                differing = {
-                    (id, column[2:] if "/" in column else None)
-                    for id in {*home, *away}
-                    for column, _ in home.get(id, {}).items() ^ away.get(id, {}).items()
-                }
-            self.tally.update({"arrivals": 1, "arrivals under an unseen removal": bool(differing)})
-            assert all(is_unseen(*cell) for cell in differing), (
-                f"arrives on {base}: {differing}\n{home}\n{away}"
-            )
+            home = Trial(self.stores[at], name, base, self.prefix + self.name("trial"))
+            self.judge(home, Trial(self.stores[to], name, base, self.prefix + self.name("trial"), bases))
 
-    def try_merge(self, store, name, base):
-        branch = store.create_branch(self.prefix + self.name("trial"), base).name
-        try:
-            store.merge(name, branch)
-            return content(store, branch)
-        except hedgerow.Conflict as conflict:
-            return conflict
-        finally:
-            store.delete_branch(branch, force=True)
+    def judge(self, home, away):
+        found = [*home.differences(away), *away.differences(home)]
+        self.tally.update(["arrivals", *(reason for _, reason in found)])
+        assert all(reason for _, reason in found), f"arrives on {home.base}: {found}\n{home}\n{away}"
 
     def digests(self):
         refs = ((at, name) for at in PLACES for name in self.branches[at] + self.pins[at])

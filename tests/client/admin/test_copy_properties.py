@@ -7,9 +7,11 @@ import tarfile
 import pytest
 
 import hedgerow
-from tests.client.admin.copy_histories import PLACES, History, fixture_of
+from tests.client.admin.copy_histories import PLACES, History, Trial, fixture_of
 
 SEEDS = range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "8")))
+RARE = 16, 32, 54, 84
+"""They reach the exceptions that the first seeds do not."""
 
 
 def run(history, steps=40):
@@ -18,7 +20,7 @@ def run(history, steps=40):
     assert tally["copies"] and tally["secrets sent"]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *RARE}))
 def test_in_folders(tmp_path, seed):
     run(History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, types=seed % 2))
 
@@ -26,6 +28,23 @@ def test_in_folders(tmp_path, seed):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its row conflicts with that of an older copy")
 def test_a_sample_that_is_sent_anew_for_one_value_arrives_on_every_earlier_pin(tmp_path):
     test_in_folders(tmp_path, 97)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the copy leaves the detach behind, and says so"
+)
+@pytest.mark.filterwarnings("ignore:the copy .* left behind the detach")
+def test_so_do_its_detaches(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / at) for at in PLACES[:2])
+    (main := lab.create_branch("main")).import_rows({"id": ["a"]})
+    main.attach("p", {"id": ["a"], "text": ["wrong"]})
+    lab.pin("main", "v1"), lab.copy("v1", laptop)
+    main.attach("p", {"id": ["a"], "k": [0]})
+    main.detach("p")
+    lab.pin("main", "v2"), lab.copy("v2", laptop)
+    laptop.create_branch("work", "v2").attach("p", {"id": ["a"], "k": [0]})
+    laptop.pin("work", "back"), laptop.copy("back", lab)
+    assert Trial(lab, "back", "v1", "trial").merged == Trial(laptop, "back", "v1", "trial").merged
 
 
 @pytest.mark.parametrize("place", [0, 1], ids=PLACES[:2])

@@ -1,0 +1,77 @@
+# Rulings on the checks of 0.8.0
+
+A model that had written none of the checks read every line of a checker that was changed or cut since 0.7.0. A ruling is by reading, unless it gives a figure.
+
+## Changed checkers
+
+| file | ruling | how |
+| --- | --- | --- |
+| `audit/cells.py` | As strict | It still demands one answer, and follows the new rules of `undoing.md`: where a restore starts, and when a revert conflicts. A merge that would drop two different values must now conflict. |
+| `audit/model.py` | Stricter | It follows a withdrawal's routes, and `prefer` no longer passes a subset's refusal. |
+| `audit/reverts.py` | Stricter | Work that a reverted merge brought already undone must be counted. |
+| `audit/check.py`, `faults/contents.py` | As strict | They give the model a root's branch. |
+| `faults/census.py` | Stricter | It checks even shares. With no argument, `at_risk` is as it was. |
+| `faults/trial.py` | Stricter, but for one case | See T1 and T6. A gap near a `restart all` inside an upheaval stays unlimited. |
+| `faults/upheavals.py` | Stricter | It adds zones and rebuilding. The new rebuild check excuses short objects that the store's own records call unpublished. |
+| `faults/__main__.py`, `clusters.py`, `nemesis.py`, `record.py`, `report.py`, `README.md` | As strict | Options, a moved condition and text. |
+| `tests/faults/test_model_loses_nothing.py` | As strict | An argument changed. |
+| `consensus/away_model.py`, `voter_model.py` | As strict | They model the new rule, that only a later seat casts doubt. More cold starts are searched, and the same states are wrong. |
+| `consensus/test_voter_model.py` | As strict | Only the search with a broken rule passes a reused term, and it must still reach the loss. |
+| `consensus/journal_world.py`, `changing_world.py` | Stricter | No member may drop a committed batch, report a false loss, or forget the voters in a snapshot. |
+| `consensus/test_changing_voters.py` | As strict | One planted fault is narrower, and must still be caught. The other now stops the storms before a write is lost, so a new test shows the loss. |
+| `consensus/test_away_seats.py`, `test_late_away_marks.py`, `test_journal_simulation.py`, `test_journal_files.py` | As strict | Planted faults follow the rewritten code, and must have the same effects. |
+| `laws/witness.py` | Both | Stricter on vanishing values, a restore's start and redone work. Looser: a revert may conflict or not if equal work came again by a merge or revert; an ancestor's merge may conflict where a withdrawal may be renewed; a measured length may outlast a revert. |
+| `laws/withdrawn.py` | Both | Stricter: any later sure withdrawal must refuse a revert. Looser: three new kinds of unsure withdrawal, for which either answer passes. The plain model and the audit demand one answer there. |
+| `model/plain_model.py`, `test_undoing_against_model.py` | Stricter | A restore has one right row. Before, the store was asked which. |
+| `model/test_racing_histories.py` | As strict | It names each commit's branch. |
+| `simulation/replica_storm.py`, `replica_world.py`, `world.py`, `test_replicas.py`, `test_seams_of_moves.py`, `test_cut_links.py`, `test_backups.py` | As strict | Methods were split, and stand-ins follow the code. No demand, limit or seed changed. |
+| `simulation/test_moves.py`, `test_shared_notes.py`, `test_undoing_races.py` | Stricter | See T2, T5 and T12. |
+| `simulation/test_traps_of_moves.py` | Stricter | A move must wait until a loss is accepted, and an expected failure has gone. |
+| `simulation/test_slow_planners.py`, `test_slow_processes_of_a_folder.py` | Stricter | Three expected failures have gone. Free memory is now fixed, and another test has little of it. |
+| `simulation/test_starvation.py` | Looser, rightly | No rerun could wait, on one seed. Now one that still adds rows may, in under a twentieth of the turns of 20 seeds. The old test passed by luck: over 60 seeds, 54 of 1,754 turns wait in 0.7.0, and 56 of 1,793 now. |
+| `simulation/test_cold_starts.py` | As strict, on one order | A collector's look is forced before the import lands, since only then is the part spared. The demands are the same. |
+| `docs/reference/promises.md` | Unchanged | |
+| `docs/internals/invariants.md` | One line stricter, one narrower | "Durable" is now k + f zones, not a majority. "Only after `Unavailable` may the change still land" now speaks only of ended calls, as `retries.md` did: a running copy of the job may land it. |
+
+The other changed files of those folders only gained lines. Outside them, `test_bench_wire.py` is looser: 85 sends for 80, and 27 round trips for 25. That is [a fix's cost](cost-of-the-fixes-in-080.md#messages).
+
+## The weakened checks of 0.7.0
+
+The labels are those of [the known bugs](known-bugs-of-070.md).
+
+| check | as strict as its promise? | why |
+| --- | --- | --- |
+| T1, `status` knows what is at risk | Not wholly | Spoilt objects are no longer exempt. But damage excuses its whole zone, not only its objects, and after a stall an unknown `spare_failures` waives the check. |
+| T2, moves beside a dead machine | Yes | `replace beside the dead` waits for each move. |
+| T3, copies against one store | Yes | The manual promises content, not history, and the four properties say that. The promise itself is weaker than 0.6.0's. |
+| T4, a copy arrives | Yes, since the changes below | |
+| T5, failing seeds | Yes | Seeds 17 and 21 run. Each story of moves still has one seed, and three that once failed. |
+| T6, gaps in upheavals | Not wholly | One fault has 3 s, and several 13 s from the last. `restart all` has no limit. Lasting damage and mix-ups are still left out. |
+| T7, a reader's fast clock | Yes | `test_a_snapshot_by_a_fast_clock_dates_no_later_commit` demands it, as an expected failure. |
+| T8, moves pass lost objects | Yes | Both seeds run, and a move now waits for an operator. |
+| T9, zones | Not wholly | Zones, rebuilding, even disks and merge p99 are checked, but the first two only on request. |
+| T10, a successor's joining | Yes | One story takes the real steps, and `test_operated_storms.py` gives the real command. |
+| T11, marked index | Yes | The manual lets another node stand in after 5 s. The test demands the marks at once before the restarts, and in the end after them. |
+| T12, denied reverts | Not wholly | The simulator now judges each denial, with two planted faults. The fault test still replays none. |
+| T13, subsets of 0.6.0 | Yes, by examples | `test_stored_subsets.py` holds stored ones, and `test_what_a_client_sees.py` has random histories with subsets that hold no removals. The witness, the model and the audit know none. |
+| T14, lengths | Yes | The witness knows them, in `test_laws_on_lengths.py`. The audit's loads measure none. |
+| T15, a backup after a collection | Yes, but not as strict as before | The manual promises that only `--verify` reads all, and the test demands exactly the new and collected packs. No test has a collector that wrongly records a commit as gone (D8). |
+| T16, a retired disk | Yes | No page promises an empty disk. The rig holds a move until its leavers are empty, so it shows that they drop everything in time, but not before a real move ends. |
+| T17, three restored checks | Two confirmed | The forced order is gone from `test_late_stamps.py`, and the property is T4. The test that was pointed at another commit was not found. |
+
+## What the ruling model changed
+
+Another model must rule on these.
+
+| file | before | now |
+| --- | --- | --- |
+| `copy_histories.py`, unseen removals | One in any shared pin excused any difference in that cell. | It excuses a conflict or an absence, only in the store that has it, and only from the side that lacks the cell. Another value is never excused. |
+| stale cells | Any undone key of a sample excused all its conflicts. | Only that cell, and only if `prefer` does not settle it, as in `undoing.md`. |
+| refusals | Any two refusals agreed, and one refusal hid all other cells. | They must name the same cells, and the content is compared after `prefer`. A restored row may bring the keys that it last had there, as in `copying.md`. |
+| refused relays | Any refusal with the right words passed. | The work must have come by a copy, which missed each pin that is named, and nothing may be pinned. |
+| `test_corpus_after_a_copy.py` | It demanded a known wrong answer. | It demands the right one, as an expected failure. |
+| `test_starvation.py` | It cleared a proposal's `rests_on_history`. | It leaves that alone. |
+| `test_backups.py` | A story that failed as it began would hang. | It reports. |
+
+A refusal for a reverted merge still hides that trial's cells, since it names none.
+The stricter property found [a second effect of an open bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md).
