@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from itertools import permutations
 from types import SimpleNamespace
 
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from hedgerow import InvalidInput
 from hedgerow.cluster.local import Local
 from hedgerow.cluster.map import changes
+from hedgerow.cluster.map.entries import entry_ids
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node import admission, map_copies, supervisor
@@ -61,6 +63,53 @@ def test_so_it_does_at_an_address_that_another_had_moved_to_before(tmp_path, hos
         assert (me := admission.own_entry(after, host)).id == node.id
         if map.machine(node.id).host != host:
             assert [it.host for it in LiveMap(after, me, map, None).nodes.values()] == list(hosts)
+
+
+def told(map, hosts):
+    for machine, host in zip(map.machines, hosts, strict=True):
+        map = changes.moved(map, machine.id, host, machine.port)
+    return map
+
+
+def joined(cluster, map):
+    for node in cluster.nodes:
+        (folder := Folder(cluster, node)).mark_joined()
+        (folder.root / "map").write_bytes(map_copies._sealed(map))
+
+
+@pytest.mark.parametrize("old", ["abcd", "abxd", "cbxd", "xbca", "bacd"])
+def test_so_it_does_at_any_address_that_a_founder_has_given_back(tmp_path, old):
+    before, map = grown(tmp_path)
+    joined(before, map := told(map, old))
+    ids = [it.id for it in map.machines]
+    for hosts in ("".join(it) for it in permutations("abcdx", 4) if set(it) != set(old)):
+        after = parse(tmp_path, hosts[:3], hosts[3])
+        nodes = [admission.own_entry(after, host) for host in hosts]
+        assert [it.id for it in nodes] == ids, hosts
+        for entry, me in zip(after.nodes, nodes, strict=True):
+            live = LiveMap(after, me, told(map, hosts), None)
+            assert [it.host for it in live.nodes.values()] == list(hosts)
+            emptied = replace(entry, data=str(tmp_path / "empty"))
+            assert admission.placed(after, emptied, live.map).id == me.id, hosts
+
+
+def test_so_it_does_at_the_address_of_a_retired_founder(tmp_path):
+    before, map = grown(tmp_path)
+    a, b, c, d = map.machines
+    joined(before, map := replace(map, machines=(a, b, replace(c, state="retired"), d)))
+    after = replace(cluster := parse(tmp_path, "cbx", "d"), nodes=[*cluster.nodes[:2], cluster.nodes[3]])
+    assert admission.own_entry(after, "c").id == "a"
+    assert entry_ids(after.nodes, changes.moved(map, "a", "c", a.port))["a"] == "c"
+
+
+@pytest.mark.parametrize("hosts", ["abc", "bac"])
+def test_a_copy_of_anothers_folder_is_refused_in_whatever_order_the_file_is(tmp_path, hosts):
+    before, map = grown(tmp_path)
+    joined(before, map)
+    after = parse(tmp_path, hosts, "d")
+    after = replace(after, nodes=[replace(it, data=before.nodes[0].data) for it in after.nodes])
+    with pytest.raises(InvalidInput, match="the folder is another"):
+        Folder(after, admission.own_entry(after, "b")).take()
 
 
 def readdressed(folder):

@@ -1,38 +1,71 @@
-"""Which machine of the map each entry of a cluster file stands for."""
+"""Which machine of the map each entry of a cluster file stands for.
 
-from collections.abc import Sequence
+An entry with no `name` goes by its host. So a new address gives it an id that the map lacks, or that of the founder
+which began there. A wrong match reaches nobody, since no machine answers under another's id.
+"""
+
+from collections.abc import Iterator, Sequence
 
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Node
 
 
 def by_id(entries: Sequence[Node], map: Map, me: Node | None = None) -> dict[str, Node]:
-    """An entry with no `name` goes by its host, so a new address gives it an id that the map lacks.
+    """The likeliest reading of the file, among any that have `me` where it is."""
+    fitting = (
+        it for it in _readings(entries, map) if not me or (me.id in it and _place(it[me.id]) == _place(me))
+    )
+    return next(fitting, None) or next(_readings(entries, map))
 
-    It then stands for any machine that has told the map of that address. Failing that, it stands for one that the file
-    no longer lists: one that was added by its serial, and founders in their order. A wrong match reaches nobody, since
-    no machine answers under another's id.
+
+def entry_ids(entries: Sequence[Node], map: Map) -> dict[str, str]:
+    """For each machine, the id that its own entry has, or would have."""
+    own = {id: it.id for id, it in by_id(entries, map).items() if it.serial == id.partition("+")[2]}
+    return {it.id: own.get(it.id, it.id) for it in map.machines}
+
+
+def _readings(entries: Sequence[Node], map: Map) -> Iterator[dict[str, Node]]:
+    """By the addresses in the map, and then by order, since one may have passed on before the map was told."""
+    nameless = [it for it in entries if it.name == it.host]
+    unknown = [it for it in nameless if _is_unknown(it, map)]
+    moved = [it for it in nameless if it in unknown or _has_passed_on(it, entries, map)]
+    yield _matched(entries, map, moved, map.machines)
+    yield _matched(entries, map, unknown)
+    # With no new address, another order is no evidence: the folder may be a copy of one that is in use.
+    if _places(nameless) - _places([it for it in map.machines if it.state != "retired"]):
+        yield _matched(entries, map, nameless)
+
+
+def _is_unknown(entry: Node, map: Map) -> bool:
+    was_added = entry.serial and any(it.serial == entry.serial for it in map.machines)
+    return not map.machine(entry.id) and bool(was_added or not map.named(entry.name))
+
+
+def _has_passed_on(entry: Node, entries: Sequence[Node], map: Map) -> bool:
+    """Whether another founder has told the map of its address, and the one that began there can do without it."""
+    first = map.machine(entry.id)
+    is_taken = any(it.stays and it is not first and _are_alike(it, entry) for it in map.machines)
+    return is_taken and (not first or not first.stays or _place(first) in _places(entries))
+
+
+def _matched(
+    entries: Sequence[Node], map: Map, moved: Sequence[Node], placed: Sequence[Machine] = ()
+) -> dict[str, Node]:
+    """A `moved` entry stands for the one of `placed` at its address.
+
+    Failing that, it stands for one that the file no longer lists: one that was added by its serial, and founders in
+    their order.
     """
-    found = _matched(entries, map, map.machines)
-    if me and _place(found.get(me.id, me)) != _place(me):
-        return _matched(entries, map, ())  # An address has passed from one machine to another.
-    return found
-
-
-def _place(node: Node) -> tuple[str, int | None]:
-    return node.host, node.ports.get("front")
-
-
-def _matched(entries: Sequence[Node], map: Map, placed: Sequence[Machine]) -> dict[str, Node]:
-    found = {it.id: it for it in entries}
-    moved = [it for it in entries if it.name == it.host and not (map.machine(it.id) or map.named(it.name))]
+    found = {it.id: it for it in entries if it not in moved}
     by_address = {_place(it): it for it in moved}
-    known = {it.id: there for it in placed if (there := by_address.get((it.host, it.port)))}
-    moved = [it for it in moved if it not in known.values()]
-    found = known | found
+    there = [it for it in placed if it.id not in found and _place(it) in by_address]
+    for machine in there:
+        if not any(it.stays and it is not machine and _are_alike(it, machine) for it in there):
+            found[machine.id] = by_address[_place(machine)]
+    moved = [it for it in moved if it not in found.values()]
     for serial in {it.serial for it in moved}:
         alike = [it for it in moved if it.serial == serial]
-        unlisted = [it for it in map.machines if it.id not in found and it.id.partition("+")[2] == serial]
+        unlisted = [it for it in map.machines if it.id not in found and it.serial == serial]
         if len(unlisted) != len(alike):  # Only the operator's file drops the retired.
             unlisted = [it for it in unlisted if it.state != "retired"]
         if len(unlisted) > len(alike):
@@ -41,7 +74,13 @@ def _matched(entries: Sequence[Node], map: Map, placed: Sequence[Machine]) -> di
     return found
 
 
-def entry_ids(entries: Sequence[Node], map: Map) -> dict[str, str]:
-    """For each machine, the id that its own entry has, or would have."""
-    own = {id: it.id for id, it in by_id(entries, map).items() if it.serial == id.partition("+")[2]}
-    return {it.id: own.get(it.id, it.id) for it in map.machines}
+def _place(it: Node | Machine) -> tuple[str, int | None]:
+    return it.host, it.port if isinstance(it, Machine) else it.ports.get("front")
+
+
+def _places(many: Sequence[Node | Machine]) -> set[tuple[str, int | None]]:
+    return {_place(it) for it in many}
+
+
+def _are_alike(one: Machine, other: Node | Machine) -> bool:
+    return _place(one) == _place(other) and one.serial == other.serial

@@ -51,6 +51,10 @@ class Machine(msgspec.Struct, frozen=True):
     """
 
     @property
+    def serial(self) -> str:
+        return self.id.partition("+")[2]
+
+    @property
     def is_away(self) -> bool:
         return self.state == "dead" or (self.state == "active" and self.is_excused)
 

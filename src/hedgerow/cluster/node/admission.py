@@ -1,6 +1,6 @@
 """Which machine of the map a node is, and whether it may run as that one."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,16 +24,35 @@ def own_entry(cluster: Cluster, name: str) -> Node:
     marked, saved = marked_id(me), saved_map(me)
     if marked and marked.startswith(f"{name}+") and (not me.serial or (saved and saved.machine(me.id))):
         return replace(me, id=marked)
-    if (
-        saved
-        and (machine := saved.machine(marked or ""))
-        and by_id(cluster.nodes, saved, replace(me, id=machine.id)).get(machine.id) is me
-    ):
-        return replace(me, id=machine.id, name=machine.name) if machine.id != me.id else me
-    is_alike = marked and me.name == me.host and marked.partition("+")[2] == me.serial
-    if marked and is_alike and not saved and all(it.id != marked for it in cluster.nodes):
+    if saved:
+        return placed(cluster, me, saved)
+    if marked and _may_have_moved(me) and all(it.id != marked for it in cluster.nodes):
         return replace(me, id=marked, name=marked.partition("+")[0])
     return me
+
+
+def placed(cluster: Cluster, me: Node, map: Map) -> Node:
+    """The machine that its entry stands for, if the folder's mark or the address in the map bears that out."""
+    if marked := marked_id(me):
+        machines = [it for it in map.machines if it.id == marked]
+        found = by_id(cluster.nodes, map, replace(me, id=marked))
+    else:
+        machines = [it for it in _moved_here(me, map) if it.serial == me.serial]
+        found = by_id(cluster.nodes, map)
+    for it in machines:
+        if it.id != me.id and it.id in found and found[it.id].address("front") == me.address("front"):
+            return replace(me, id=it.id, name=it.name)
+    return me
+
+
+def needs_map(me: Node) -> bool:
+    """Whether only the map can vouch for its folder."""
+    return is_unproven(me) or _may_have_moved(me)
+
+
+def _may_have_moved(me: Node) -> bool:
+    marked = marked_id(me)
+    return bool(marked and marked != me.id and me.name == me.host and marked.partition("+")[2] == me.serial)
 
 
 def _unlisted(cluster: Cluster, name: str) -> Node | None:
@@ -46,7 +65,7 @@ def _unlisted(cluster: Cluster, name: str) -> Node | None:
 
 def identify(me: Node, map: Map) -> Node:
     """A node with an empty folder is whichever machine has its name and address. Raises if it must not run."""
-    named = map.named(me.name) or _moved_here(me, map)
+    named = map.named(me.name) or next(_moved_here(me, map), None)
     if (
         named
         and named.id != me.id
@@ -71,10 +90,9 @@ def is_unproven(me: Node) -> bool:
     return bool(me.serial and not marked_id(me) and not (saved and saved.machine(me.id)) and _has_data(me))
 
 
-def _moved_here(me: Node, map: Map) -> Machine | None:
+def _moved_here(me: Node, map: Map) -> Iterator[Machine]:
     """An entry with no name of its own stands for whichever machine has its address."""
-    there = (it for it in map.machines if it.stays and (it.host, it.port) == (me.name, me.ports["front"]))
-    return next(there, None)
+    return (it for it in map.machines if it.stays and (it.host, it.port) == (me.name, me.ports["front"]))
 
 
 def _has_data(me: Node) -> bool:

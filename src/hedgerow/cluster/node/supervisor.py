@@ -117,13 +117,15 @@ class _Supervisor:
             stack.callback(self._ended.set)
             if not self._live.map.version:
                 await learn_from_others(cluster, self._live, self._supervisors)
-            while not self._live.map.version and admission.is_unproven(me):  # Only the map can vouch for it.
+            while not self._live.map.version and admission.needs_map(me):
                 await asyncio.sleep(_POLL_S)
                 await learn_from_others(cluster, self._live, self._supervisors)
             if self._folder.predates_maps() and not self._live.map.version:
                 last_file.require_unchanged(cluster, me)
             if changes.needs_codec(self._live.map) and not self._can_code():
                 raise InvalidInput(f"{me.name} cannot serve this cluster, since {isal.ADVICE}")
+            if (found := self._placed()) != me:
+                return found
             self._folder.take()
             lock = stack.enter_context(FolderLock(self._folder.root))
             if (found := admission.identify(me, self._live.map)) != me:
@@ -151,12 +153,18 @@ class _Supervisor:
         return [address, self._log_waits(), *maps, self._keep_folder(), member, *workers]
 
     async def _await_other_identity(self) -> Node:
-        while self._state() != "retired":
+        while (found := self._placed()) == self._me and self._state() != "retired":
             if not self._state() and (found := admission.identify(self._me, self._live.map)) != self._me:
                 return found
             await asyncio.sleep(_POLL_S)
         await self._copies.save()  # The folder is then refused, even if no other node answers.
-        return admission.identify(self._me, self._live.map)
+        return admission.identify(found, self._live.map)
+
+    def _placed(self) -> Node:
+        """With an empty folder, it may have started under the id of the founder that began at its address."""
+        if self._folder.has_joined():
+            return self._me
+        return admission.placed(self._cluster, self._me, self._live.map)
 
     def _state(self) -> State | None:
         return machine.state if (machine := self._live.map.machine(self._me.id)) else None
@@ -199,7 +207,7 @@ class _Supervisor:
         """A founder's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
         while not self._folder.has_joined():
             is_listed = self._live.map.version and self._state() not in (None, "retired")
-            if is_listed and not (self._founding and self._is_member()):
+            if is_listed and self._placed() == self._me and not (self._founding and self._is_member()):
                 with contextlib.suppress(OSError):
                     self._folder.mark_joined()
                     break
@@ -209,7 +217,8 @@ class _Supervisor:
 
     async def _give_address(self, _: object) -> None:
         """For clients, and for nodes whose files lack this one."""
-        me = self._me
+        if (me := self._me) != self._placed():
+            return
         move = partial(changes.moved, id=me.id, host=me.host, port=me.ports["front"])
         with contextlib.suppress(InvalidInput):  # It has just been retired.
             await retry(partial(self._live.change, move), repeat(_POLL_S), Unavailable)
