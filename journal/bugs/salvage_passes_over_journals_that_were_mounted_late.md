@@ -6,6 +6,6 @@
 
 **Cause.** By reading: a member loads its files once, as its process starts. If it found none, or could not read them, `Files.damage` stays set, and `Disk._inspect` never looks again. Its first write then moves the intact journal to `set-aside/`, which the runbook lets an operator delete.
 
-**Fix.** None yet.
+**Fix.** A member that loaded no sound journal looks for new or grown files each second, and before its first write. If there are any, its process starts again and loads them. A salvage needs its vote, which is such a write. A disk that is mounted after the member has voted or caught up is still set aside.
 
-**Test.** `scripts/salvage_passes_over_journals_that_were_mounted_late.py`.
+**Test.** `tests/cluster/journal/test_late_disks.py`, and `scripts/salvage_passes_over_journals_that_were_mounted_late.py`.

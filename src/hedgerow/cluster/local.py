@@ -320,8 +320,11 @@ class Local:
         """Whether `pid` is still this node's supervisor, and not a later process with the same number."""
         with contextlib.suppress(OSError):
             if (file := _cluster_file(name, pid)) is not None:
-                return file == str(self.file) or os.path.samefile(
-                    f"/proc/{pid}/fd/1", self.folder / f"{name}.log"
+                has_left_its_disk = os.path.isabs(file) and not Path(file).exists()
+                return (
+                    file == str(self.file)
+                    or has_left_its_disk
+                    or os.path.samefile(f"/proc/{pid}/fd/1", self.folder / f"{name}.log")
                 )
         return False
 

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import signal
+from contextlib import suppress
 
 import pytest
 from click.testing import CliRunner
@@ -44,6 +46,29 @@ def test_a_cluster_that_is_renamed_while_it_runs_confirms_nothing_under_its_old_
         main.import_rows(rows)
     finally:
         local.down(new)
+
+
+def test_nor_does_one_that_is_moved_to_another_disk(tmp_path):
+    described, old, new = local.up(tmp_path / "old", 1, 1), tmp_path / "old", tmp_path / "new"
+    [node], address = described["nodes"], {"token": described["token"]}
+    try:
+        hedgerow.connect(described["url"], **address, timeout=120).create_branch("main")
+        os.killpg(node["pid"], signal.SIGSTOP)
+        new.mkdir()
+        for name in "cluster.toml", "cluster.json":
+            shutil.copy(old / name, new)
+        shutil.copytree(old / "secrets", new / "secrets")
+        for _ in range(100):  # A call that was under way may still make a file.
+            shutil.rmtree(old, ignore_errors=True)
+        os.killpg(node["pid"], signal.SIGCONT)
+        hasty = hedgerow.Branch(hedgerow.connect(described["url"], **address, timeout=3), "main")
+        with pytest.raises(Unavailable):
+            hasty.import_rows({"id": ["clip"], "payload": [os.urandom(100_000)]})
+        local.down(new)
+        assert not local._cluster_file(node["name"], node["pid"])
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(node["pid"], signal.SIGKILL)
 
 
 def test_nodes_are_found_again_without_cluster_json(tmp_path):

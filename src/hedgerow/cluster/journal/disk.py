@@ -54,7 +54,7 @@ class Disk:
         self._synced = synced
         self._joining: Callable[[], None] | None = joining
         self._jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
-        self._needs_repair = bool(files.damage)
+        self._needs_repair = self._awaits_files = bool(files.damage)
         self._is_checkpointing = self._are_files_lost = False
         self._ticks = self._checkpointed_at = 0
         self._written_at: int | None = None
@@ -62,6 +62,9 @@ class Disk:
 
     def write(self, write: Write) -> None:
         """Call it straight after the turn that gave the write."""
+        if self._awaits_files:
+            self._awaits_files = False
+            self._jobs.put(self._files.require_no_new_ones)
         if self._needs_repair:
             self._needs_repair = False
             standing, position, batches = self._state()
@@ -84,6 +87,8 @@ class Disk:
             logger.warning("the journal's files were deleted or changed, and are written again")
             self._are_files_lost, self._needs_repair = False, True
             self.write(self._empty_write())
+        if self._awaits_files and self._ticks % _INSPECT_TICKS == 0:
+            self._jobs.put(self._files.require_no_new_ones)
         if self._needs_repair:
             return
         if self._written_at is not None and self._ticks - self._written_at > 1:

@@ -35,6 +35,7 @@ from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
 from hedgerow.cluster.journal.consensus.key_map import Rows, pieces
 from hedgerow.cluster.journal.consensus.member import Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
+from hedgerow.errors import Unavailable
 from hedgerow.storage import own_files
 from hedgerow.storage.refs import Entry
 from hedgerow.storage.syncing import sync_folder
@@ -136,6 +137,7 @@ class Files:
         self._descriptor = -1
         self._offset = 0
         self._finishing = threading.Lock()
+        self._loaded: dict[tuple[str, int], int] = {}
 
     def load(self) -> Saved:
         """All that can be read. Of damaged files that is a true beginning of the journal, which is not sound.
@@ -144,7 +146,7 @@ class Files:
         and a sync then writes nothing. If that fails, this raises, and the files stay as they were.
         """
         rows: Rows = {}
-        chain = Chain(BLANK)
+        chain, self._loaded = Chain(BLANK), self._sizes()
         checkpoints = _generations(self._folder, _CHECKPOINT)
         self._generation = self._newest_generation()
         try:
@@ -281,6 +283,18 @@ class Files:
             return False
         is_ours = os.path.samestat(current, os.fstat(self._descriptor)) and current.st_size == self._offset
         return is_ours and bool(checkpoints) and set(range(checkpoints[-1], self._generation)) <= set(batches)
+
+    def require_no_new_ones(self) -> None:
+        """Until the first write. A disk may be mounted late, and what it holds must then be loaded."""
+        if any(size > self._loaded.get(file, 0) for file, size in self._sizes().items()):
+            raise Unavailable(f"a journal has appeared in {self._folder}")
+
+    def _sizes(self) -> dict[tuple[str, int], int]:
+        """By name and inode."""
+        with suppress(OSError):
+            found = {it.name: it.stat() for it in own_files.files(self._folder, _FILES)}
+            return {(name, it.st_ino): it.st_size for name, it in found.items()}
+        return {}
 
     def close(self) -> None:
         if self._descriptor >= 0:
