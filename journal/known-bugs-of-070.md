@@ -11,7 +11,7 @@ Models that had written none of the code listed these, under the labels below. A
 | Later | It is speed or a feature. |
 | Not tried | Nobody has tried to repeat it on this code, so it is not settled. |
 
-† marks an expected failure.
+† marks an expected failure. The entries T are checks, on which [a third model ruled](rulings-on-checks.md).
 
 ## The list
 
@@ -110,23 +110,27 @@ Models that had written none of the code listed these, under the labels below. A
 | U10 | An epoch stayed listed | Not tried | It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0. `test_deletions.py` has two races. |
 | U11 | `unchanged` 45, and 53 alone | As W19 | |
 | U12 | Memory that was not traced | Not tried, in part | Outside its caches, [the engine stays level](notes-that-versions-share.md) over 8,000 detaches. The front and the shard were not traced. |
-| T1 | Damage waived the demand on `status` | Fixed | It counts as one node's failure: `test_unseen_damage_excuses_only_its_own_node`. |
+| T1 | Damage waived the demand on `status` | Fixed in part | It still excuses its own zone: `test_unseen_damage_excuses_only_its_own_node`. |
 | T2 | A storm did not wait for its moves | Fixed | "replace beside the dead", in `test_moves.py` |
-| T3 | Copies are held to properties, and not to one store | Not restored | They still differ, as D4, W6, N3 and N4 say. With no work in the receiver, each must now give its pin: `test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin`. |
-| T4 | Exceptions to a copy's arrival | Fixed in part | `copy_histories.py` tries every base, and excuses only a reverted merge of the same work. That [found a bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md). Its other exceptions stay. |
+| T3 | Copies are held to properties, and not to one store | Allowed | `copying.md` promises content, and not history. They differ as D4, W6, N3 and N4 say. With no work in the receiver, each must now give its pin: `test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin`. |
+| T4 | Exceptions to a copy's arrival | Fixed | `copy_histories.py` tries every base, and judges cell by cell. That [found a bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md). |
 | T5 | Failing seeds lay outside the defaults | Fixed | They run. Other storms of `test_moves.py` still have one seed each. |
 | T6 | Upheavals had no limit on gaps | Fixed in part | `test_upheaval_limits.py`. After a restart of all nodes, only the clients' timeout applies. |
 | T7 | A fast clock's test spared `snapshot` | Fixed | The demand is back, as W10's expected failure. |
 | T8 | Moves passed what only a given-up machine had | Fixed | `test_an_object_that_only_replaced_machines_could_complete_is_lost_once_an_operator_accepts_that` |
-| T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
+| T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed in part | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
 | T10 | Storms skipped a successor's joining | Fixed | T2's storm and `test_operated_storms.py` join as nodes do. |
-| T11 | The test of marked holders waits | Not restored | `cluster.md` lets another node stand in after 5 s. |
-| T12 | Denied reverts were not replayed or judged | Fixed | `faults/inquest.py`, `test_a_wrong_answer_about_a_whole_commit_is_caught` |
+| T11 | The test of marked holders waits | Allowed | `cluster.md` lets another node stand in after 5 s. |
+| T12 | Denied reverts were not replayed or judged | Fixed in part | `test_a_wrong_answer_about_a_whole_commit_is_caught`. The fault test sends them again only at its end. |
 | T13 | Undoing across subsets lost its tests | Fixed | `test_undoing_across_subsets.py`, `test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060` |
-| T14 | The models did not know measured lengths | Fixed in part | The witness does: `test_laws_on_lengths.py`. The audit does not. |
-| T15 | A backup's test reads fewer packs | Not restored | See D8. |
+| T14 | The models did not know measured lengths | Fixed | `test_laws_on_lengths.py`. The audit's loads measure none. |
+| T15 | A backup's test reads fewer packs | Allowed | It is as strict as the promise, and less so than before. See D8. |
 | T16 | A retired disk need not be emptied | Fixed | `test_repair.py`, `test_restored_names.py` |
-| T17 | Three checks were weakened, and said to be restored | Not tried | |
+| T17 | Three checks were weakened, and said to be restored | Fixed in part | Two are confirmed. The third was not found. |
+
+## The testers' scripts
+
+All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each. The 48 for journals, moves, bounds and waits were not run for this page.
 
 ## The bugs of the unreleased work
 
@@ -161,4 +165,3 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 
 - `test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
 - `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree. [An impatient `up`](bugs/up_gave_up_on_a_member_that_was_starting.md) may have been the cause.
-- A reviewing model found these looser than in 0.7.0: WMA's length in `test_corpus_cut_short.py`, one story of `test_corpus_after_a_copy.py`, `test_starvation.py` and `test_bench_wire.py`. That story's bug is open: `test_the_receiver_may_import_it_again`†.
