@@ -1,5 +1,6 @@
 """Fixtures that give a test a store, in a folder and in a cluster."""
 
+import asyncio
 import fcntl
 import gc
 import multiprocessing.connection
@@ -13,9 +14,19 @@ from types import SimpleNamespace
 import pytest
 
 import hedgerow
+from hedgerow.util.tasks import cancel_for_good
 
 # Simulations freeze `time.monotonic`. An earlier test's loader that is collected in one would wait for ever.
 multiprocessing.connection.time = SimpleNamespace(**vars(time))
+
+
+def end_tasks(loop, wait=asyncio.runners._cancel_all_tasks):
+    """Python cancels a test's leftover tasks once, and would wait for ever for one that missed it."""
+    cancel_for_good(asyncio.all_tasks(loop))
+    wait(loop)
+
+
+asyncio.runners._cancel_all_tasks = end_tasks
 
 STARTS_AT_ONCE = 4
 """A cluster costs most of its CPU as it starts."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -12,6 +12,7 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 _OFFLOAD_BYTES = 4 << 20
+_ENDING_SECONDS = 1.0
 _background: set[asyncio.Task[Any]] = set()
 
 
@@ -43,6 +44,29 @@ async def finish(tasks: Sequence[asyncio.Task[Any]]) -> None:
         await asyncio.gather(*tasks)
     finally:
         abandon(tasks)
+
+
+async def side_by_side(*works: Coroutine[Any, Any, object]) -> None:
+    """Run loops that outlive failures. If one fails, or the caller is cancelled, that is raised once all have ended.
+
+    A `TaskGroup` would wait for ever for a task that lost its cancellation, or raise a failure in its place.
+    """
+    tasks = list(map(asyncio.create_task, works))
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in tasks:
+            if task.done() and not task.cancelled():
+                task.result()
+    finally:
+        cancel_for_good(tasks)
+        await asyncio.wait(tasks)
+
+
+def cancel_for_good(tasks: Collection[asyncio.Task[Any]]) -> None:
+    """Cancel until they end. In a `gather`, a failure in the same turn of the loop replaces the cancellation."""
+    abandon(tasks)
+    if left := [task for task in tasks if not task.done()]:
+        left[0].get_loop().call_later(_ENDING_SECONDS, cancel_for_good, left)
 
 
 async def retry(

@@ -39,7 +39,7 @@ from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.replicas.writing import BACKLOG_SECONDS, RESTART_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.util.tasks import map_limited, retry
+from hedgerow.util.tasks import map_limited, retry, side_by_side
 
 LATE_SECONDS = 3 * BACKLOG_SECONDS
 """A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
@@ -133,13 +133,13 @@ class Follower:
         return {source.node.id: source.kept for source in self.sources}
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            for source in self.sources:
-                group.create_task(self._follow(source))
-            if not self._whole.is_set():
-                await self._catch_up()
-                self.waiting_for = []
-                self._whole.set()
+        await side_by_side(self._become_whole(), *map(self._follow, self.sources))
+
+    async def _become_whole(self) -> None:
+        if not self._whole.is_set():
+            await self._catch_up()
+            self.waiting_for = []
+            self._whole.set()
 
     async def _catch_up(self) -> None:
         """Wait until we hold all that this disk may have acknowledged and then lost, or nobody counts on it."""

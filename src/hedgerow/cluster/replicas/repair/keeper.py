@@ -29,6 +29,7 @@ from hedgerow.cluster.replicas.repair.roll_call import Published, review_forfeit
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import name_of
 from hedgerow.storage.objects import Damaged, Lost, epoch_of
+from hedgerow.util.tasks import side_by_side
 
 SCAN_SECONDS = 0.3
 SCAN_CPU_SHARE = 0.05
@@ -63,26 +64,28 @@ async def keep(
             with closing(CatalogThread()) as catalog:
                 followed = await catalog.open(disk, map := peers.live.map, me.id)
                 await Keeper(map, disk, peers, catalog, followed, is_unpublished, is_garbage, published).run()
-        except* Exception as errors:
-            logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
+        except Exception as error:
+            logger.warning("%s is not whole, and repair starts again: %r", me.name, error)
             with suppress(OSError):
                 disk.report(replace(disk.progress(), has_kept_its_disk=False, version=0))
-            if not _is_no_fault_of_the_catalog(errors):
+            if not _is_no_fault_of_the_catalog(error):
                 await asyncio.to_thread(disk.want_vanished)
                 with suppress(OSError):
                     disk.catalog.unlink()
         await asyncio.sleep(1)
 
 
-def _is_no_fault_of_the_catalog(error: BaseException) -> bool:
+def _is_no_fault_of_the_catalog(error: Exception) -> bool:
     """A new one lists the whole disk, and follows every feed from its start. It would not cure a lack of room."""
-    if isinstance(error, BaseExceptionGroup):
-        return all(map(_is_no_fault_of_the_catalog, error.exceptions))
     lacks = sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_BUSY
     return (
         isinstance(error, OSError | Unavailable | MemoryError)
         or getattr(error, "sqlite_errorcode", 0) in lacks
     )
+
+
+class _NewEra(Exception):
+    pass
 
 
 class Keeper:
@@ -114,22 +117,26 @@ class Keeper:
 
     async def run(self) -> None:
         await self._scan()
-        async with asyncio.TaskGroup() as group:
-            for work in self._follow_forever(), self._stay_whole(), self._scan_forever(), self._mover.run():
-                group.create_task(work)
-            group.create_task(_repeat(self._mend, rest_seconds=0.5, rest_ratio=1))
-            group.create_task(_repeat(self._review_losses, rest_seconds=1, rest_ratio=10))
-            reviewing = partial(review_forfeited, self._live, self._maker)
-            group.create_task(_repeat(reviewing, rest_seconds=3, rest_ratio=100))
-            group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
+        await side_by_side(
+            self._follow_forever(),
+            self._stay_whole(),
+            self._scan_forever(),
+            self._mover.run(),
+            _repeat(self._mend, rest_seconds=0.5, rest_ratio=1),
+            _repeat(self._review_losses, rest_seconds=1, rest_ratio=10),
+            _repeat(partial(review_forfeited, self._live, self._maker), rest_seconds=3, rest_ratio=100),
+            _repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4),
+        )
 
     async def _follow_forever(self) -> NoReturn:
+        async def watch_era() -> NoReturn:
+            while era_of(self._live.map) == self._follower.era:
+                await self._live.newer(self._live.map.version)
+            raise _NewEra
+
         while True:
-            async with asyncio.TaskGroup() as group:
-                following = group.create_task(self._follower.run())
-                while era_of(self._live.map) == self._follower.era:
-                    await self._live.newer(self._live.map.version)
-                following.cancel()
+            with suppress(_NewEra):
+                await side_by_side(self._follower.run(), watch_era())
             self._follower = Follower(
                 self._live.map, self._peers, self._catalog, self._fetcher, {}, self._whole
             )

@@ -49,7 +49,7 @@ from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at
 from hedgerow.cluster.replicas.repair.roll_call import Missed, Published
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.coding.keys import held_of, name_of
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import map_limited, side_by_side
 
 BATCHES_AT_ONCE = 3
 BUSY_REST_RATIO = 1
@@ -114,9 +114,7 @@ class Mover:
         return self._roll[1] if self._roll[0] == map.version else Missed()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._work_forever())
-            group.create_task(self._end_moves())
+        await side_by_side(self._work_forever(), self._end_moves())
 
     async def _work_forever(self) -> NoReturn:
         while True:
