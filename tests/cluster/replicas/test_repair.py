@@ -247,12 +247,12 @@ async def test_a_retiring_machine_keeps_its_copies_until_they_are_taken(rig):
     await rig.start()
     stored = await rig.fill(10)
     await rig.settled(stored)
+    rig.describe("a1 a2", retire=["a1"])
+    await rig.start("a2", keeper=False)
+    await rig.until("a1", lambda status: status.whole and status.misplaced == status.to_move == 10)
+    await asyncio.sleep(1.5)
+    assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
     async with rig.emptying("a1"):
-        rig.describe("a1 a2", retire=["a1"])
-        await rig.start("a2", keeper=False)
-        await rig.until("a1", lambda status: status.whole and status.misplaced == status.to_move == 10)
-        await asyncio.sleep(1.5)
-        assert rig.held("a1") == set(stored) and "a1" in rig.stored.map.zones()
         await rig.start("a2")
     assert rig.held("a2") == set(stored)
 

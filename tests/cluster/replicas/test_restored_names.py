@@ -37,11 +37,11 @@ async def test_a_retiring_machine_keeps_them_until_its_heir_has_them(rig, monkey
     stored = await delete_and_restore(rig)
     await eventually(lambda: asyncio.to_thread(lambda: rig.held("a1") | rig.held("a2") == set(stored)))
     monkeypatch.setattr(placing, "DELETION_SECONDS", 1000)
-    async with rig.emptying("a1"):
-        rig.describe("a1 a2", retire=["a1"])
-        await rig.until("a2", lambda status: status.stuck)
-        assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
+    rig.describe("a1 a2", retire=["a1"])
+    await rig.until("a2", lambda status: status.stuck)
+    assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
 
+    async with rig.emptying("a1"):
         await rig.objects.put_mark(RESTORED)
 
     assert rig.held("a2") == set(stored)
