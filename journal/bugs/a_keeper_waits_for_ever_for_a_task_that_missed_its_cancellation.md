@@ -6,6 +6,6 @@
 
 **Cause.** A task that is cancelled in a `gather`, in the turn of the loop in which one of its calls fails, gets the failure instead. The keeper's loops carry on after `Unavailable`, so their `TaskGroup` never ended. A `TaskGroup` also raises a child's failure in place of a cancellation, and the keeper then started again. The storms missed it since no two of their events share an instant.
 
-**Fix.** `side_by_side` cancels until the tasks have ended, and never trades a cancellation for a failure. The tests end their leftover tasks the same way. A test that outlives its timeout now ends its process and prints every stack.
+**Fix.** `side_by_side` cancels until the tasks have ended, and never trades a cancellation for a failure. The jobs that follow the map, such as the collector, and the tests' leftover tasks are ended the same way. A test that outlives its timeout now ends its process and prints every stack.
 
 **Test.** `tests/simulation/test_lost_cancellations.py`.

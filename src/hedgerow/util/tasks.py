@@ -12,7 +12,8 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 _OFFLOAD_BYTES = 4 << 20
-_ENDING_SECONDS = 1.0
+_ENDING_SECONDS = 5.0
+"""A cancelled task has this long to clean up, which is more than a child process has to exit."""
 _background: set[asyncio.Task[Any]] = set()
 
 

@@ -6,6 +6,7 @@ only once it has read that far in just those slots.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
@@ -67,7 +68,9 @@ class ShardServer:
                 try:
                     await asyncio.shield(dropping)
                 finally:
-                    await dropping  # Before the share is taken again, into the same folder.
+                    while not dropping.done():  # Before the share is taken again, into the same folder.
+                        with suppress(asyncio.CancelledError):
+                            await asyncio.shield(dropping)
 
         await self._live.run_with(lambda: slots in self._given(), act)
 

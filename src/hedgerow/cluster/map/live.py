@@ -9,7 +9,7 @@ from hedgerow.cluster.map.entries import by_id
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable
-from hedgerow.util.tasks import abandon
+from hedgerow.util.tasks import cancel_for_good
 
 T = TypeVar("T")
 
@@ -146,7 +146,7 @@ class LiveMap:
                     task.result()
                 await tasks[0]
             finally:
-                abandon(tasks)
+                cancel_for_good(tasks)
                 await asyncio.wait(tasks)
 
     async def _other_than(self, given: T, part: Callable[[], T]) -> None:
