@@ -17,7 +17,7 @@ The first two are new since 0.7.0. Each account says whether it is still open.
 - The examples of 17 pages of 0.7.0's manual gave the same output. Its `examples/pitch.py` ran, and three of its pickled datasets gave the same rows.
 - 1,032 imports, reruns and exports of small corpora gave the same reports, digests and bytes.
 - Of 231 Lightning runs, 230 ended alike. In the other, only 0.7.0 repeated an epoch's order.
-- A bucket answered 400 or 403 at each request of 31 imports in turn. No wrong row was stored.
+- A bucket answered 400 or 403 at each request of 32 imports in turn. No wrong row was stored.
 - Eight rounds of import, restore, merge, `enrich`, absorb, copy, export and loading matched a model. They ran on three nodes, under 14 kills and pauses.
 
 ## Leads
