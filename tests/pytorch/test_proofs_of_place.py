@@ -24,6 +24,7 @@ from torch.utils.data import (
     DistributedSampler,
     RandomSampler,
     Subset,
+    default_collate,
 )
 
 from hedgerow.torch import Batches, IterableDataset, MapDataset
@@ -307,17 +308,68 @@ def test_a_datasets_own_state_is_kept_at_an_epochs_last_step(pin, path):
     assert torch.load(path)["loops"]["fit_loop"]["state_dict"]["combined_loader"] == [{"given": 8}]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=hedgerow.InvalidInput, reason="they look like a Subset that was drawn anew"
-)
-def test_a_state_resumes_though_an_index_leads_to_a_row_by_chance(pin, path):
-    def drawing(rows):
-        return lambda *_: StatefulLoader(
-            range(8), 2, collate_fn=lambda _: {"n": torch.tensor(noise[rows]["n"])}
-        )
+@pytest.mark.parametrize("seed", range(4))
+def test_a_state_resumes_though_an_index_leads_to_a_row_by_chance(pin, path, seed):
+    rows, rng = MapDataset(pin, ["n"]), random.Random(seed)
 
-    noise = MapDataset(pin, ["n"])
-    assert len(fit(drawing(0), path, 2) + fit(drawing(1), path)) == 8
+    def any_clips(speakers):
+        return {"n": torch.tensor([rows[2 * each + rng.randrange(2)]["n"] // 2 for each in speakers])}
+
+    assert_resumes(lambda *_: StatefulLoader(range(8), 2, collate_fn=any_clips), path, 2)
+
+
+def test_noise_that_is_drawn_by_chance_hides_no_other_subset(pin, path):
+    rows, rng = MapDataset(pin, ["n"]), random.Random(0)
+
+    def noisy(batch):
+        return default_collate(batch) | {"noise": rows[rng.randrange(12, ROWS)]}
+
+    before, after = (
+        lambda *_, n=n: StatefulLoader(Subset(rows, range(n, 12, 2)), 2, collate_fn=noisy) for n in range(2)
+    )
+    assert_refused(before, after, path, 2, "other batches")
+
+
+def buffered(items):
+    """A shuffle, which keeps its first two items to the end."""
+    items = iter(items)
+    held = list(islice(items, 2))
+    yield from items
+    yield from held
+
+
+@pytest.mark.parametrize("stop", [1, 3])
+@pytest.mark.parametrize("outer", [iter, Threaded])
+def test_no_seek_resumes_a_buffer_whose_batches_show_no_rows(pin, path, stop, outer):
+    def at(done):
+        return lambda *_: Through(lambda it: outer(decoding(buffered(it))), moved(pin, 0, done, batch_size=2))
+
+    fit(at(0), path, stop)
+    for done in range(stop, stop + 3):
+        with pytest.raises(hedgerow.InvalidInput, match="keep id"):
+            fit(at(done), path)
+
+
+@pytest.mark.parametrize("stop", [1, 2])
+def test_a_wrapper_that_only_joins_items_needs_no_ids(pin, path, stop):
+    def joining(items):
+        items = decoding(items)
+        return ({"n": torch.cat([one["n"], next(items)["n"]])} for one in items)
+
+    assert_resumes(
+        lambda epoch, steps: Through(joining, moved(pin, epoch, 2 * steps, batch_size=2)), path, stop
+    )
+
+
+def test_a_checkpoint_that_lacks_the_other_ranks_is_refused(pin, path):
+    def make(*_):
+        return STATES["sampler"](pin, 0)
+
+    fit(make, path, 2)
+    (checkpoint := torch.load(path))["hedgerow"]["world_size"] = 2
+    torch.save(checkpoint, path)
+    with pytest.raises(hedgerow.InvalidInput, match="each of these ranks"):
+        fit(make, path)
 
 
 def test_a_limited_epoch_ends_under_a_sampler_that_uses_its_state_late(pin, path):

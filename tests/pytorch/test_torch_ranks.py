@@ -71,3 +71,16 @@ def test_a_job_that_is_killed_on_two_ranks_finishes_on_three(tmp_path):
     assert resumed.returncode == 0, resumed.stderr
     taken = json.loads((tmp_path / "checkpoint.json").read_text())
     assert sorted(n for batch in taken for n in batch) == list(range(ROWS))
+
+
+def test_each_rank_resumes_from_its_own_place_and_is_held_to_it(tmp_path):
+    pytest.importorskip("lightning")
+    store = hedgerow.connect(tmp_path / "store")
+    store.create_branch("main").import_rows({"id": list(map(str, range(16))), "n": range(16)})
+
+    done = torchrun(2, "resumed_job.py", tmp_path)
+
+    assert done.returncode == 0, done.stderr
+    first, second = (json.loads((tmp_path / f"{rank}.json").read_text()) for rank in range(2))
+    assert not first.pop("wrong seek") and "now begins at (0, 6)" in str(second.pop("wrong seek"))
+    assert first == second == {"state": True, "end": True, "seek": True}

@@ -16,7 +16,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from hedgerow.torch.callers import methods
 from hedgerow.torch.lines import Line
@@ -75,9 +75,16 @@ class Feed:
 
     def length(self) -> int | None:
         """That of the only loader, whatever the trainer's limit."""
-        with suppress(TypeError, NotImplementedError):
-            return len(self.loaders[0]) if len(self.loaders) == 1 else None
-        return None
+        return length_of(self.loaders[0]) if len(self.loaders) == 1 else None
+
+    def fetch_uncounted(self) -> object:
+        """A batch of a fetcher that hands steps an iterator."""
+        fetcher = self._fetcher
+        counts = fetcher.fetched, fetcher.done
+        try:
+            return super(type(fetcher), fetcher).__next__()
+        finally:
+            fetcher.fetched, fetcher.done = counts
 
     @property
     def _fetcher(self) -> Any:
@@ -172,6 +179,16 @@ def _holds_anything(kind: type) -> bool:
     return issubclass(kind, type | ModuleType | torch.nn.Module) or any(
         str(base.__module__).startswith(_OWNERS) for base in kind.__mro__
     )
+
+
+def length_of(loader: Any) -> int | None:
+    with suppress(TypeError, NotImplementedError):
+        return len(loader)
+    return None
+
+
+def is_stream(dataset: object) -> bool:
+    return isinstance(dataset, IterableDataset)
 
 
 def is_torchdatas(loader: object) -> bool:

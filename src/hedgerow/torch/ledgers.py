@@ -4,34 +4,39 @@ Lightning has no hook between making the loader and beginning its pass, nor arou
 in which it restores the loaders' states, and there the `CombinedLoader` that it reads them through.
 """
 
-import pickle
+import math
+import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from importlib import import_module
-from typing import Any, NamedTuple
-
-import torch
+from itertools import islice
+from typing import Any, Literal, NamedTuple
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
-from hedgerow.torch.feeds import Feed, is_torchdatas
+from hedgerow.torch.callers import caller
+from hedgerow.torch.feeds import Feed, is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
+from hedgerow.torch.positions import Position, checksum
+from hedgerow.torch.replays import Entry, Replay
+from hedgerow.torch.states import Frozen, Shuffle, shuffles_of
 from hedgerow.torch.tallies import Tally
 from hedgerow.torch.witnesses import Witness, checksums, parts_of
 
-_MOST_REPEATED = 2
-"""A loader that counts a batch only when the next is asked for has a state that is one behind."""
 
+class _Preparation(NamedTuple):
+    """A trainer may be pickled for a spawned worker, which gets Lightning's own step."""
 
-class Entry(NamedTuple):
-    mark: Mark
-    states: bytes | None = None
-    """Those of the loaders just before the batch, pickled since they may go on changing."""
-    shuffles: list[torch.Tensor] | None = None
-    """Those of `_generators`, as the pass began."""
-    contents: Callable[[], list[int]] = list
-    """If it may be shuffled, checksums of the batch's parts that the one before lacks. Augmentation may change some."""
+    run: Callable[[], None]
+    loop: Any
+
+    def __call__(self) -> None:
+        self.run()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return partial, (type(self.loop)._load_combined_loader_states, self.loop)
 
 
 class Ledger:
@@ -42,7 +47,17 @@ class Ledger:
         self._steps: int | None = None
         self._is_first = True
         self._watched: Any = None
-        self._shuffles: list[torch.Tensor] = []
+        self._shuffles: list[Shuffle] = []
+        self._has_ended = False
+        """Whether the epoch of the last trained batch has."""
+        self._takes: list[int] = []
+        """How many batches the first step of this pass took, and the fewest that a later one did."""
+        self._early: list[object] = []
+        self._has_begun = False
+        self._is_over = False
+        """Whether the present pass is that of an epoch which has ended."""
+        self._layout = self._saved_layout = 0
+        """Checksums of what a state is only good for."""
         self._last_batch: list[object] = []
         self._again: Mark | None = None
         self._witness = Witness()
@@ -52,13 +67,17 @@ class Ledger:
         """Lightning tells the samplers only after it has begun a resumed pass."""
         self.is_inside = False
         """Whether a pass that begins now resumes an epoch."""
+        self.first_pass: Literal["spent", "new"] | None = None
+        """In a resume between two epochs, which of them Lightning begins a pass for."""
+        self.is_carried_over = False
+        """Whether the loaders were taken through the end of the checkpoint's epoch."""
         self.was_cut = False
         """Whether the checkpoint's states are those of a pass that a limit ended."""
         self.is_replayed = False
         """Whether the present pass began by giving the checkpoint's last batch again."""
         self.is_empty = False
         """Whether it ended before its first batch."""
-        self._loop._load_combined_loader_states = self._prepare
+        self._loop._load_combined_loader_states = _Preparation(self._prepare, self._loop)
 
     def close(self) -> None:
         vars(self._loop).pop("_load_combined_loader_states", None)
@@ -68,181 +87,234 @@ class Ledger:
     def mark(self) -> Mark:
         """That of the last batch that was trained on."""
         self._settle()
-        return self._trained.mark
+        return self._trained.mark.aged() if self._has_ended else self._trained.mark
 
     @property
     def next_mark(self) -> Mark | None:
         return self._ahead[0].mark if self._ahead else None
 
     def saved(self) -> dict[str, Any]:
-        mark, states = self.mark, self._trained.states
+        self._settle()
+        mark, states, shuffles, contents, epoch = self._trained
+        first, fewest = (*self._takes, 1, 1)[:2]
         return {
             "mark": mark.plain(),
-            "states": states and pickle.loads(states),
-            "shuffles": self._trained.shuffles,
-            "contents": self._trained.contents(),
+            "states": states and states.thawed(),
+            "shuffles": shuffles,
+            "contents": contents(),
+            "told": epoch,
+            "has_ended": self._has_ended,
+            "layout": self._layout,
+            "holds_batches": first > fewest,
         }
 
     def load(self, saved: dict[str, Any]) -> None:
+        states = Frozen(saved["states"]) if saved["states"] else None
         self._trained = Entry(
-            Mark.saved(saved["mark"]),
-            saved["states"] and pickle.dumps(saved["states"]),
-            saved["shuffles"],
-            saved["contents"].copy,
+            Mark.saved(saved["mark"]), states, saved["shuffles"], saved["contents"].copy, saved["told"]
         )
+        self._has_ended, self._saved_layout = saved["has_ended"], saved["layout"]
 
     def start(self) -> None:
         self._steps = self._feed.all_steps()
-        if (
-            self.is_replayed
-        ):  # Lightning may have come by its own only since, and would load them in a later epoch.
+        if self.is_carried_over and self._is_reloaded():
+            self._loop._last_train_dl_reload_epoch = -math.inf  # Only `train_dataloader` knows what it keeps.
+        if self.is_replayed or self.is_carried_over:
+            # Lightning may have come by its own only since, and would load them in a later epoch.
             self._loop._combined_loader_states_to_load = []
+
+    def look_ahead(self) -> None:
+        """A step that fetches for itself has yet to do so, and only a batch shows where its datasets begin."""
+        if self._is_ours() and not self._ahead:
+            with suppress(StopIteration):
+                self._early = [self._feed.fetch_uncounted()]
 
     def is_unrestored(self) -> bool:
         """Whether the pass began before Lightning had the loaders' states."""
         return bool(self._loop._combined_loader_states_to_load)
 
     def end_epoch(self) -> None:
-        self._trained = Entry(self.mark.aged())
+        self._settle()
+        self._has_ended = True
 
     def _settle(self) -> None:
         while self._steps is not None and self._steps < self._feed.all_steps():
             self._steps += 1
+            taken = len(self._ahead) if len(self._ahead) > 1 and self._feed.takes_an_iterator() else 1
             if self._ahead:
-                self._trained = self._ahead.popleft()
+                self._takes = [*self._takes[:1], min([taken, *self._takes[1:]])]
+                self._trained, self._has_ended = [self._ahead.popleft() for _ in range(taken)][-1], False
 
     def _prepare(self) -> None:
         self._watch(self._loop._combined_loader)
         self.parts = self._feed.parts()
-        for loader in self._watched.flattened if self.sampler_epoch and self._is_ours() else ():
-            import_module(type(self._loop).__module__)._set_sampler_epoch(loader, self.sampler_epoch)
-        if self._goes_back():
-            self._loop._combined_loader_states_to_load = []
+        shapes = [
+            (
+                type(each).__name__,
+                length_of(each),
+                getattr(each, "num_workers", 0),
+                getattr(each, "batch_size", 0),
+            )
+            for each in self._watched.flattened
+            if _has_a_state(each)
+        ]
+        self._layout = checksum(caller().ranks, [name for name, _ in self.parts], shapes)
+        if self.sampler_epoch and self._is_ours():
+            self._tell_samplers(self.sampler_epoch)
+        if self._goes_back() or self._carries_over():
+            self._loop._combined_loader_states_to_load, self.was_cut = [], False
         type(self._loop)._load_combined_loader_states(self._loop)
+
+    def _tell_samplers(self, epoch: int) -> None:
+        for loader in self._watched.flattened:
+            import_module(type(self._loop).__module__)._set_sampler_epoch(loader, epoch)
 
     def _watch(self, loader: Any) -> None:
         self._unwatch()
         kind = type(loader)
 
-        def begin(_: Any) -> Any:
+        def begin(loader: Any) -> Any:
             if self._feed.is_fetching():
                 self._begin(lambda: kind.__iter__(loader), lambda: kind.__next__(loader))
                 return loader
             return kind.__iter__(loader)
 
-        def fetch(_: Any) -> Any:
+        def fetch(loader: Any) -> Any:
             return (
                 self._fetch(lambda: kind.__next__(loader))
                 if self._feed.is_fetching()
                 else kind.__next__(loader)
             )
 
-        if self._feed.direct() is None and not self._feed.takes_an_iterator():
+        def reduce(loader: Any, _: int) -> tuple[Any, ...]:
+            return object.__new__, (kind,), vars(loader)
+
+        if self._feed.direct() is None:
+            self._shuffles = list(shuffles_of(list(filter(_has_a_state, loader.flattened))))
             loader.__class__ = type(
-                kind.__name__, (kind,), {"__iter__": begin, "__next__": fetch, "_was": kind}
+                kind.__name__,
+                (kind,),
+                {"__iter__": begin, "__next__": fetch, "__reduce_ex__": reduce, "_was": kind},
             )
         self._watched = loader
 
     def _unwatch(self) -> None:
         if hasattr(self._watched, "_was"):
             self._watched.__class__ = self._watched._was
+        while self._shuffles:
+            self._shuffles.pop().close()
         self._watched = None
 
     def _is_ours(self) -> bool:
         return self._feed.has_read or bool(self.parts)
 
     def _has_states(self) -> bool:
-        return all(
-            hasattr(loader, "state_dict") and hasattr(loader, "load_state_dict")
-            for loader in self._watched.flattened
-        )
+        return all(map(_has_a_state, self._watched.flattened))
+
+    def _can_replay(self) -> bool:
+        return bool(self._trained.states and hasattr(self._watched, "_was") and self._has_states())
 
     def _goes_back(self) -> bool:
-        is_watched = hasattr(self._watched, "_was")
-        return bool(self.is_inside and self._trained.states and is_watched and self._has_states())
+        return self.is_inside and self._can_replay()
+
+    def _carries_over(self) -> bool:
+        """Whether these are the loaders of the epoch that has ended, and may keep something of it."""
+        loaders = self._watched.flattened
+        if self._has_begun or not (
+            self.first_pass and self._can_replay() and self._layout == self._saved_layout
+        ):
+            return False
+        if all(_only_counts(each) and is_stream(each.dataset) for each in loaders):
+            return False  # torchdata would read the whole epoch again, for nothing.
+        return len(loaders) == 1 or math.inf not in self._watched.limits  # No state tells which had run out.
+
+    def _is_reloaded(self) -> bool:
+        every = self._feed.trainer.reload_dataloaders_every_n_epochs
+        return bool(every and self.first_pass == "new" and self.sampler_epoch % every == 0)
 
     def _begin(self, begin: Callable[[], object], fetch: Callable[[], Any]) -> None:
+        def begin_anew() -> None:
+            self._feed.tally, self._witness = Tally(), Witness()
+            begin()
+
         self._settle()
         self._ahead.clear()
-        self._feed.tally, self._witness = Tally(), Witness()
+        self._takes, self._early, self._is_over = [], [], False
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
-        generators = list(_generators(self._watched.flattened))
-        if not self.is_replayed:
-            self._shuffles = [generator.get_state() for generator in generators]
-            if self.was_cut and not self.is_unrestored() and all(map(_only_counts, self._watched.flattened)):
-                begin()  # That pass is left, as in an unbroken run.
-                for loader in self._watched.flattened:
-                    if getattr(loader.sampler, "next_yielded", None):  # torchdata's has yet to use its state.
-                        loader.sampler.next_yielded = None
-            self.was_cut = False
-            begin()
+        replay = Replay(self._trained, self._watched, self._shuffles, begin_anew, fetch, self._after)
+        if self.is_replayed:
+            self._again, _ = replay.run()
+            if not self._again:
+                raise InvalidInput(resumes.NOT_REPEATED)
             return
-        self._watched._load_state_dicts(self.saved()["states"])
-        self._shuffles = self._trained.shuffles or []
-        # Before a pass's first batch, a state may still be that of the last pass's end.
-        for _ in range(1 + self.mark.is_first):
-            for generator, state in zip(generators, self._shuffles, strict=False):
-                generator.set_state(state.cpu())
-            begin()
-            if self._repeats(fetch):
-                return
-        raise InvalidInput(resumes.NOT_REPEATED)
+        if self._carries_over():
+            self._carry_over(replay)
+            self._is_over = self.first_pass == "spent" or self._is_reloaded()
+        elif self.was_cut and not self.is_unrestored() and all(map(_only_counts, self._watched.flattened)):
+            begin()  # That pass is left, as in an unbroken run.
+            for loader in self._watched.flattened:
+                if getattr(loader.sampler, "next_yielded", None):  # torchdata's has yet to use its state.
+                    loader.sampler.next_yielded = None
+        self.was_cut, self._has_begun = False, True
+        if not self._is_over:
+            begin_anew()
 
-    def _repeats(self, fetch: Callable[[], Any]) -> bool:
-        """The checkpoint has the first rank's mark, so that one decides for all."""
-        again, trainer = Mark(0, [], {}, {}, {}), self._feed.trainer
-        for _ in range(_MOST_REPEATED):
-            is_same = False
-            with suppress(StopIteration):
-                batch = fetch()
-                again = self._after(again, batch)
-                is_same = self.mark.is_repeated_by(again, batch)
-                if is_same and (contents := self._trained.contents()):
-                    is_same = not checksums(parts_of(batch[0])).isdisjoint(contents)
-            if trainer.strategy.broadcast(is_same):
-                self._again = again
-                return True
-        return False
+    def _carry_over(self, replay: Replay) -> None:
+        """End the old pass as the checkpoint's run did. Only the loaders know what of it lasts into the next."""
+        position = self._feed.position
+        self._feed.position = Position(replay.entry.epoch, time.monotonic_ns(), True)
+        self._tell_samplers(self.sampler_epoch - (self.first_pass == "new"))
+        again, has_ended = replay.run()
+        outdated = time.monotonic_ns()
+        if length_of(self._watched) is None:  # Lightning had read it to its end.
+            steps = replay.entry.mark.number
+            has_ended = has_ended or sum(1 for _ in islice(iter(replay.fetch, None), steps + 1)) <= steps
+        if not (again or has_ended or self._is_reloaded() or all(map(_only_counts, self._watched.flattened))):
+            raise InvalidInput(resumes.NOT_CARRIED_OVER)
+        self._tell_samplers(self.sampler_epoch)
+        self._feed.position, self.is_carried_over = position._replace(outdated=outdated), True
+        self._feed.end_epoch()
 
     def _fetch(self, fetch: Callable[[], Any]) -> object:
-        self._settle()
-        is_wanted = (self._is_ours() or not self._trained.mark.number) and self._has_states()
-        states = _pickled(self._watched) if is_wanted else None
+        if self._is_over:
+            raise StopIteration
+        if self._early:
+            return self._early.pop()
+        trained = self.mark
+        is_wanted = (self._is_ours() or not trained.number) and self._has_states()
+        states = self._frozen() if is_wanted else None
         try:
             batch = fetch()
         except StopIteration:
             self.is_empty = not self._ahead
             raise
-        last = (self._ahead[-1] if self._ahead else self._trained).mark
+        last = self._ahead[-1].mark if self._ahead else trained
         last, self._again = last.resumed_as(self._again) if self._again else last, None
         mark, before = self._after(last, batch), self._last_batch
         self._last_batch = parts = parts_of(batch[0]) if states and mark.may_be_shuffled() else []
+        shuffles, epoch = [each.state for each in self._shuffles], self._feed.position.epoch
         self._ahead.append(
-            Entry(mark, states, self._shuffles, lambda: sorted(checksums(parts) - checksums(before)))
+            Entry(mark, states, shuffles, lambda: sorted(checksums(parts) - checksums(before)), epoch)
         )
         self._is_first = False
         return batch
 
-    def _after(self, last: Mark, batch: object) -> Mark:
+    def _frozen(self) -> Frozen | None:
+        """A run that saves no checkpoint needs no state that works. One that does meets the error there."""
+        with suppress(Exception):
+            return Frozen(
+                self._watched._state_dicts(), (self._ahead[-1] if self._ahead else self._trained).states
+            )
+        return None
+
+    def _after(self, last: Mark, batch: Any) -> Mark:
         tally = Tally().drain(self._feed.tally)
         return last.after(tally, self._is_first).witnessed(self._witness, tally, batch)
 
 
-def _generators(loaders: list[Any]) -> Iterator[torch.Generator]:
-    """Those of the samplers that Lightning divides among the ranks. Its wrapper hides them from a loader's state."""
-    for loader in loaders:
-        with suppress(AttributeError):
-            sampler = getattr(loader.batch_sampler, "sampler", loader.sampler)
-            if isinstance(generator := sampler.dataset._sampler.generator, torch.Generator):
-                yield generator
+def _has_a_state(holder: object) -> bool:
+    return hasattr(holder, "state_dict") and hasattr(holder, "load_state_dict")
 
 
 def _only_counts(loader: Any) -> bool:
     return is_torchdatas(loader) and not hasattr(loader.dataset, "state_dict")
-
-
-def _pickled(loader: Any) -> bytes | None:
-    """A run that saves no checkpoint needs no state that works. One that does meets the error there."""
-    with suppress(Exception):
-        return pickle.dumps(loader._state_dicts())
-    return None

@@ -6,12 +6,13 @@ the first step, and saves it in checkpoints. See `journal/lightning.md` and `jou
 """
 
 import math
+import sys
 import time
 from importlib import import_module
 from typing import Any
 
 from hedgerow.errors import InvalidInput
-from hedgerow.torch import resumes
+from hedgerow.torch import ranks, resumes
 from hedgerow.torch.feeds import Feed, feeds, is_torchdatas
 from hedgerow.torch.ledgers import Ledger
 from hedgerow.torch.marks import Mark
@@ -40,6 +41,8 @@ class _Fit:
         self.ledger = Ledger(self.feed)
         self._mark: Mark | None = None
         """The checkpoint's, on the rank that it is from."""
+        self._is_own = True
+        """Whether what the checkpoint says is of this rank."""
         self._entered = math.inf
         """Lightning's number for the epoch that it last trained in, or went back into."""
         self._taken = math.inf
@@ -66,7 +69,11 @@ class _Fit:
         """Lightning goes on with its count of steps if the epoch had not ended, or if it has `max_steps`."""
         if not (counts := _counts(checkpoint)):
             return
-        saved = checkpoint.get(_KEY)
+        saved = first = checkpoint.get(_KEY) or {}
+        has_these_ranks = first.get("world_size") == self.trainer.world_size
+        if has_these_ranks:
+            saved = first["others"].get(self.trainer.global_rank, first)
+        self._is_own = self.trainer.is_global_zero or saved is not first
         if saved and saved["is_counted"] and self.trainer.max_steps != -1:
             _reopen(counts[0])  # Lightning goes back into that epoch, and would count it twice.
         epochs, progress = counts[0]["current"], counts[1]
@@ -84,7 +91,14 @@ class _Fit:
             self.latest, self.feed.has_read = Epoch.saved(saved), True
             if "mark" in saved and saved["mark"]["number"] and not self.latest.began.is_direct:
                 self.ledger.load(saved)
-                self._mark = self.ledger.mark if self.trainer.is_global_zero else None
+                self._mark = self.ledger.mark if self._is_own else None
+                is_whole = has_these_ranks and (self.trainer.world_size == 1 or bool(first["others"]))
+                if step and not is_whole and (has_these_ranks or saved["states"]):
+                    raise InvalidInput(resumes.NOT_ALL_RANKS)
+                if step and saved["holds_batches"]:
+                    raise InvalidInput(resumes.HOLDS_BATCHES)
+                if is_whole and not step:
+                    self.ledger.first_pass = "spent" if is_spent else "new"
             epoch = self.latest.began.epoch
             if not (step or is_spent):
                 epoch = saved["next_epoch"] or epoch + (steps["processed"] > 0)
@@ -109,6 +123,7 @@ class _Fit:
         is_open = not self._is_restored or (
             self._has_a_limit() and all(map(is_torchdatas, self.feed.loaders))
         )
+        is_open |= self.ledger.is_carried_over
         if self._is_spent and is_open and (self.latest or self.feed.holds_a_dataset()):
             self.feed.empty()  # Lightning has gone back into a finished epoch, and takes a batch if there is one.
 
@@ -138,12 +153,15 @@ class _Fit:
             checkpoint["epoch"] = _reopen(epochs)
         if latest:
             is_between = not (is_cut or self._stepped_at or self._step or self._is_spent)
-            checkpoint[_KEY] = latest._asdict() | {
+            own = latest._asdict() | {
                 "began": latest.began._asdict(),
                 "next_epoch": self._epoch if is_between else None,
                 "is_counted": has_ended and not is_cut,
                 **self.ledger.saved(),
             }
+            is_urgent = self.feed not in feeds or sys.exc_info()[0] is not None
+            others = ranks.gathered(self.trainer, own, self.trainer.global_step, is_urgent)
+            checkpoint[_KEY] = own | {"world_size": self.trainer.world_size, "others": others}
             _recount(epochs, steps, is_between)
 
     def _has_stopped_inside(self, steps: dict[str, Any]) -> bool:
@@ -156,6 +174,12 @@ class _Fit:
         """A wrapper may begin some long after the first step."""
         if self.latest and self._stepped_at:
             self.latest = self.latest.having(self.feed.passes())
+
+    def before_step(self, step: int) -> None:
+        if not self._stepped_at and self.feed.takes_an_iterator():
+            self.ledger.look_ahead()
+            step = self.trainer.fit_loop.epoch_loop.batch_progress.current.processed  # not a batch's number
+        self.step(step)
 
     def step(self, step: int) -> None:
         if not self._stepped_at:
@@ -175,7 +199,8 @@ class _Fit:
     def _first_step(self, step: int) -> None:
         self._enter()
         if passes := self.feed.passes():
-            if any(each.stride and each.epoch < self._epoch for each in passes) and self._is_loaded:
+            is_behind = any(each.stride and each.epoch < self._epoch for each in passes)
+            if is_behind and self._is_loaded and not self.ledger.is_carried_over:
                 raise InvalidInput(_TOO_EARLY)
             passes = [each if each.stride else each._replace(epoch=self._epoch) for each in passes]
             now = Epoch.of(step, self.trainer.num_training_batches, passes, self.ledger.parts)
@@ -204,16 +229,16 @@ class _Fit:
             is_known = began.is_direct or not self._has_a_limit()
             if before and is_known and began.start and began.epoch > before.began.epoch:
                 raise resumes.stale_seek(began, "some")
-            for each in passes:
+            for each in () if self.ledger.is_carried_over else passes:
                 if each.start and self._mark and not self._mark.is_continued_by(each, self.feed.length()):
                     raise resumes.stale_seek(each, "some")
             return
-        if before and not self.trainer.is_global_zero:
+        if before and not self._is_own:
             before = before._replace(
                 datasets={}, parts=[]
             )  # They are the first rank's, and this one may have others.
         if before:
-            resumes.require_same(before, now, self.trainer.is_global_zero)
+            resumes.require_same(before, now, self._is_own)
         if self.ledger.is_replayed:
             return
         if self._is_restored:
@@ -313,7 +338,7 @@ class _Hooks:
 
     def on_train_batch_start(self, trainer: Any, module: object, batch: object, batch_idx: int) -> None:
         if self._own:
-            self._own.step(batch_idx)
+            self._own.before_step(batch_idx)
 
     def on_train_batch_end(
         self, trainer: Any, module: object, outputs: object, batch: object, batch_idx: int

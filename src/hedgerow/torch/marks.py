@@ -28,13 +28,20 @@ class Place(NamedTuple):
     """Its bounds, if the batches' rows show them."""
     taken: int | None = None
     """The fewest items that a worker read for one of its later batches."""
+    is_clear: bool = False
+    """Whether the batches have had as many rows as were read."""
+
+    def may_hold(self) -> bool:
+        """Whether a wrapper took more for its first batch than for a later one, and nothing shows what became of it."""
+        is_steady = self.lead + self.stream.batch_size <= (self.taken or 0)
+        return bool(self.lead) and not (self.shown or self.is_clear or is_steady)
 
     def bounds(self) -> tuple[int, int]:
         """How many items a resume must skip to repeat none, and may skip to lose none."""
         if self.shown:
             return self.shown
         workers, each = len(self.items), list(enumerate(self.items))
-        least = max((count - 1 - self.lead) * workers + worker + 1 for worker, count in each)
+        least = max((count - 1) * workers + worker + 1 for worker, count in each)
         return max(least, 0), min(count * workers + worker for worker, count in each)
 
     def fewest(self, taken: int) -> int:
@@ -91,10 +98,12 @@ class Mark(NamedTuple):
         walks = {name: path[-1] for name, path in paths.items() if path == sorted(path)}
         return Mark(self.number + 1, self._places_after(tally), rows, sampled, walks, is_first)
 
-    def witnessed(self, witness: Witness, tally: Tally, batch: object) -> "Mark":
-        shown = witness.follow(tally, batch)
+    def witnessed(self, witness: Witness, tally: Tally, batch: Any) -> "Mark":
+        shown, is_clear = witness.follow(tally, batch), witness.balances(tally, batch[0])
         places = [
-            each._replace(shown=shown if each.stream == witness.stream else None) if not each.is_old else each
+            each._replace(shown=shown if each.stream == witness.stream else None, is_clear=is_clear)
+            if not each.is_old
+            else each
             for each in self.places
         ]
         return self._replace(places=places, shows=_shows(batch, witness.column) if shown else None)
@@ -129,10 +138,14 @@ class Mark(NamedTuple):
     def may_be_shuffled(self) -> bool:
         """Whether a wrapper keeps a buffer, so that only the batch itself can show which rows it has."""
         return not self.shows and any(
-            place.lead + place.stream.batch_size > 1.5 * (place.taken or 0)
-            for place in self.places
-            if 0 < place.lead < _ANY and not place.is_old
+            place.lead and not (place.is_old or place.is_clear) for place in self.places
         )
+
+    def all_rows(self) -> set[tuple[int, int]]:
+        return {(name, row) for name, rows in self.rows.items() for row in rows}
+
+    def has_the_indexes_of(self, again: "Mark") -> bool:
+        return any(indexes and indexes in again.sampled.values() for indexes in self.sampled.values())
 
     def is_begun_again_by(self, later: "Mark") -> bool:
         """Whether a wrapper walks through an indexed dataset by itself, and is back at the start."""
@@ -183,13 +196,15 @@ class Mark(NamedTuple):
         return not places
 
     def starts(self, place: Place, end: int, length: int | None) -> range:
-        """Those that go on from a place. There is one, unless a wrapper reads ahead or its workers are out of step."""
+        """Those that go on from a place. There is none if a wrapper may hold rows, or its workers are out of step."""
         (least, most), steps, given = place.bounds(), self.number - place.since, sum(place.items)
         unit, stride = place.stream.unit, 1
+        each, spare = divmod(-(-end // unit), length) if length else (0, 0)
+        if place.may_hold() and (spare or steps * each != given):
+            return range(0)
         if least > most >= 0 and 0 < end < place.done(given + len(place.items)):
             least = most = given  # Some workers have run out.
         elif [each for each in self.places if not each.is_old] == [place]:
-            each, spare = divmod(-(-end // unit), length) if length else (0, 0)
             if each and not spare and least <= steps * each < most + each:
                 # By their lengths, each step has so many items. Otherwise, nothing was held.
                 least, most = sorted((steps * each, most))

@@ -28,6 +28,19 @@ NOT_REPEATED = (
     " would be repeated and skipped: restore the datasets' pins and arguments, and give the sampler a state or a seed"
     f" for each epoch, {_OR_ELSE}"
 )
+NOT_CARRIED_OVER = (
+    "Lightning resumes at the start of an epoch, but the loader's state does not lead to the end of the one before, so"
+    " rows could be repeated and skipped: let state_dict hold all that decides the next batch, or use a loader with no"
+    " state"
+)
+HOLDS_BATCHES = (
+    "Lightning resumes inside an epoch, but training_step may have held batches of dataloader_iter that it had yet to"
+    f" train on, so they would be skipped: take as many in each step as in the first, {_OR_ELSE}"
+)
+NOT_ALL_RANKS = (
+    "Lightning resumes inside an epoch, but the checkpoint does not have the place of each of these ranks' loaders:"
+    f" resume on as many ranks as before, from a checkpoint that all of them saved, {_OR_ELSE}"
+)
 READ_AHEAD = (
     "Lightning resumes inside an epoch, but the state of a loader with no length counts a batch that was read ahead"
     f" and never trained on: use a loader with no state, and seek(epoch, done), {_OR_ELSE}"
@@ -81,7 +94,7 @@ class Epoch(NamedTuple):
         return self.began._replace(start=self.began.start + (step - self.step) * self.began.stride)
 
 
-def require_same(before: Epoch, now: Epoch, is_first_rank: bool) -> None:
+def require_same(before: Epoch, now: Epoch, is_own: bool) -> None:
     """Lightning ends an epoch when its own count reaches the loader's length, whatever is left."""
     then, began = before.began, now.began
     counts_ranks = math.isfinite(now.steps) or not began.stride
@@ -97,10 +110,7 @@ def require_same(before: Epoch, now: Epoch, is_first_rank: bool) -> None:
         old, new = before.datasets.keys(), now.datasets.keys()
         is_other = bool(old - new - dict(now.parts).keys() and new - old - dict(before.parts).keys())
         is_other |= _has_other_parts(before, now)
-        # Only the first rank's shard is in the checkpoint.
-        is_other |= bool(
-            is_first_rank and began.is_direct and then.ranks == began.ranks and then.rank != began.rank
-        )
+        is_other |= bool(is_own and began.is_direct and then.ranks == began.ranks and then.rank != began.rank)
     if is_other:
         raise InvalidInput(_OTHER_BATCHES)
 
@@ -117,8 +127,9 @@ def require_continued(mark: Mark, began: Pass, length: int | None) -> None:
         place = mark.places_of(began.identity, began.rank)[-1]
         if not (starts := mark.starts(place, began.end, length)):
             raise InvalidInput(
-                "Lightning resumes inside an epoch, but a wrapper held rows back, or its workers read unevenly, so any"
-                f" seek would repeat or skip rows: give the loader a state that holds them, {_OR_ELSE}"
+                "Lightning resumes inside an epoch, but a wrapper held rows back, or read ahead and kept no ids, or its"
+                " workers read unevenly, so a seek could repeat or skip rows: keep id in its batches, or give the"
+                f" loader a state that holds those rows, {_OR_ELSE}"
             )
         done = starts[0] if len(starts) == 1 else f"{starts[0]} to {starts[-1]}"
         raise InvalidInput(

@@ -63,6 +63,13 @@ def parts_of(batch: object) -> list[object]:
     return [inner for part in each for inner in parts_of(part)]
 
 
+def _rows_in(batch: object) -> int:
+    first = next(iter(parts_of(batch)), None)
+    if isinstance(first, torch.Tensor):
+        return int(first.size(0)) if first.ndim else 1  # A nested one has no `len`.
+    return len(first) if isinstance(first, tuple) or (isinstance(first, np.ndarray) and first.ndim) else 1
+
+
 def checksums(parts: list[object]) -> set[int]:
     found = set[int]()
     for number, part in enumerate(parts):
@@ -93,6 +100,17 @@ class Witness:
         """How many rows up to there were in none: they are dropped, or held."""
         self._holds = False
         """Whether one of those has come after all."""
+        self._counts: dict[tuple[Stream, int], int] = {}
+        self._owed = 0
+        """How many more rows all the streams have given than the batches have had."""
+
+    def balances(self, tally: Tally, batch: object) -> bool:
+        """Whether as many rows have come out as went in. That needs no ids."""
+        self._owed += sum(count - self._counts.get(key, 0) for key, count in tally.items.items())
+        self._owed += sum(len(item.values) - 1 for item in tally.shown)
+        self._counts |= tally.items
+        self._owed -= _rows_in(batch) if self._counts else 0
+        return not self._owed
 
     def follow(self, tally: Tally, batch: object) -> tuple[int, int] | None:
         """How many items a resume after this batch must skip, and may, if the rows show that."""

@@ -1,0 +1,26 @@
+"""A spawned worker gets a pickle of the trainer, if its loader refers to a data module or the model."""
+
+import pickle
+
+import pytest
+
+lightning = pytest.importorskip("lightning")
+
+import torch  # noqa: E402
+from test_lightning_defaults import QUIET  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Model(lightning.LightningModule):
+    def training_step(self, batch):
+        self.copied = pickle.loads(pickle.dumps(self.trainer))
+
+    def configure_optimizers(self):
+        return torch.optim.SGD([torch.nn.Parameter(torch.zeros(1))])
+
+
+def test_a_trainer_is_pickled_while_it_fits():
+    trainer = lightning.Trainer(accelerator="cpu", max_steps=1, **QUIET)
+    trainer.fit(model := Model(), torch.utils.data.DataLoader([7]))
+    assert list(model.copied.train_dataloader) == [7]

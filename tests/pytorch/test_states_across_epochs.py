@@ -1,0 +1,122 @@
+"""What a loader keeps from one epoch to the next outlives a resume between them."""
+
+import pickle
+
+import numpy as np
+import pytest
+
+import hedgerow
+
+pytest.importorskip("lightning")
+
+import torch
+from lightning.fabric.utilities.distributed import DistributedSamplerWrapper
+from test_composed_loaders import assert_resumes, path, pin  # noqa: F401
+from test_lightning_loaders import ROWS, fit
+from test_lightning_stops import HOW, StatefulLoader, run
+from torch.utils.data import DataLoader, RandomSampler
+
+from hedgerow.torch import MapDataset
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Spanning:
+    """Each pass has the next three rows."""
+
+    def __init__(self, pin):
+        self.rows, self.at, self.given, self.skipped = MapDataset(pin, ["n"]), 0, 0, 0
+
+    def row(self):
+        return self.at
+
+    def __iter__(self):
+        self.given, self.skipped = self.skipped, 0
+        while self.given < 3:
+            self.at, self.given = self.at + 1, self.given + 1
+            yield {"n": torch.tensor(self.rows[self.row()]["n"])}
+
+    def state_dict(self):
+        return {"at": self.at, "skipped": self.given}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+class Sized(Spanning):
+    def __len__(self):
+        return 3
+
+
+class Restarting(Spanning):
+    def row(self):
+        return self.given
+
+
+@pytest.mark.parametrize("options", [{}, {"max_steps": 99}, {"reload_dataloaders_every_n_epochs": 1}])
+@pytest.mark.parametrize(("stop", "limit"), [("end", None), (3, None), ("end", 2), (2, 2)])
+@pytest.mark.parametrize("kind", [Sized, Restarting])
+def test_the_next_epoch_is_that_of_an_unbroken_run(pin, path, kind, stop, limit, options):
+    if kind is Restarting and not limit and "max_steps" not in options:
+        kind, options = Spanning, {}  # Lightning drops a batch whenever it reloads a loader with no length.
+    assert_resumes(lambda *_: kind(pin), path, stop, limit_train_batches=limit, **options)
+
+
+@pytest.mark.parametrize("reloads", [0, 1])
+@pytest.mark.parametrize("how", HOW)
+def test_however_the_checkpoint_was_saved(pin, tmp_path, how, reloads):
+    def steps(*stop):
+        loader, options = Sized(pin), {"reload_dataloaders_every_n_epochs": reloads, "val": DataLoader([0])}
+        return run(lambda: loader, tmp_path / "c.ckpt", *stop, **options)
+
+    assert steps(how, 3) + steps() == [[row] for row in range(1, 10)]
+
+
+def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin, path):
+    class Forgetful(Spanning):
+        def state_dict(self):
+            return {"at": 7}
+
+    fit(lambda *_: Forgetful(pin), path, "end", limit_train_batches=2)
+    with pytest.raises(hedgerow.InvalidInput, match="the end of the one before"):
+        fit(lambda *_: Forgetful(pin), path, limit_train_batches=2)
+
+
+def test_another_loader_starts_afresh(pin, path):
+    fit(lambda *_: Spanning(pin), path, "end")
+    assert fit(lambda *_: Sized(pin), path) == [(1, [1]), (1, [2]), (1, [3])]
+
+
+@pytest.mark.parametrize("stop", [1, 3, "end", 6])
+def test_a_divided_shuffle_may_be_drawn_twice_as_its_state_is_restored(pin, path, stop):
+    class Twice(StatefulLoader):
+        """As torchdata's does."""
+
+        def __iter__(self):
+            if self.skipped:
+                iter(self.sampler)
+            return super().__iter__()
+
+    def make(*_):
+        sampler = RandomSampler(range(ROWS), generator=torch.Generator().manual_seed(0))
+        return Twice(MapDataset(pin, ["n"]), 2, sampler=DistributedSamplerWrapper(sampler, 2, 0))
+
+    assert_resumes(make, path, stop)
+
+
+@pytest.mark.parametrize("kind", [np.array, torch.tensor])
+def test_a_large_array_of_a_state_is_copied_only_when_it_changes(pin, path, kind, monkeypatch):
+    class Buffered(Spanning):
+        held = [kind([float(each)] * 10_000) for each in range(5)]  # noqa: RUF012
+
+        def state_dict(self):
+            self.held[0][0] = self.at
+            return super().state_dict() | {"held": self.held}
+
+    sizes, dumps = [], pickle.dumps
+    monkeypatch.setattr(pickle, "dumps", lambda *given: sizes.append(len(data := dumps(*given))) or data)
+    fit(lambda *_: Buffered(pin), path, 6)
+    assert sum(sizes) < 13 * Buffered.held[0].nbytes
+    [state] = torch.load(path, weights_only=False)["hedgerow"]["states"]
+    assert [each[0] for each in state["held"]] == [5, 1, 2, 3, 4]
