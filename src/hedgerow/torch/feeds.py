@@ -82,7 +82,7 @@ class Feed:
         fetcher = self._fetcher
         counts = fetcher.fetched, fetcher.done
         try:
-            return super(type(fetcher), fetcher).__next__()
+            return type(fetcher).__base__.__next__(fetcher)
         finally:
             fetcher.fetched, fetcher.done = counts
 
