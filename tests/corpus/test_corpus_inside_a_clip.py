@@ -136,8 +136,5 @@ def test_a_cut_that_numbers_all_its_channels_keeps_their_order(lab):
     assert by_loudness(read(rows["a"]["payload"])[0]) == [0, 1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the look for trimming decodes past the first stream"
-)
 def test_the_first_of_two_vorbis_streams_is_cut_whatever_the_channels_of_the_second(lab):
     assert "1.0" in parts(lab, written("OGG") + encode(np.outer(sweep(3), [1, 1]), "OGG"), {1.0: 1.5})

@@ -14,19 +14,28 @@ _WMA, _WMA_PROPERTIES = b"\x30\x26\xb2\x75", bytes.fromhex("a1dcab8c47a9cf118ee4
 _WEBM = b"\x1a\x45\xdf\xa3"
 _AAC, _AMR = b"\xff[\xf0\xf1\xf8\xf9]", b"#!AMR(-WB)?\n"
 _TAG = re.compile(b"TAG|APETAGEX")
-_SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
+_PARENTS = _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
 _BLOCKS = 0xA1, 0xA3
 
 
 def is_cut_short(data: memoryview) -> bool:
     """Whether the file ends before the size that it states for its audio, or for its last frame."""
-    data = _untagged(data)
+    data = untagged(data)
     return any(len(data) < start + size for start, size in _stated(data) if size < PLACEHOLDER_BYTES)
+
+
+def sound_bytes(data: memoryview) -> int:
+    """Those before zeros where an element of WebM should begin, or else all."""
+    elements = _elements(data) if bytes(data[:4]) == _WEBM else ()
+    ends = (at + size * (name not in _PARENTS) for name, at, size in elements)
+    return next(
+        (at for at in ends if at + 5 < len(data) and not (data[at] and any(data[at + 1 : at + 5]))), len(data)
+    )
 
 
 def amr_seconds(data: memoryview) -> float:
     """0 for any other kind. FFmpeg decodes a tag or padding after the last frame as more frames."""
-    return sum(1 for _ in _amr_frames(data)) / 50 if re.match(_AMR, data := _untagged(data)) else 0
+    return sum(1 for _ in _amr_frames(data)) / 50 if re.match(_AMR, data := untagged(data)) else 0
 
 
 def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
@@ -61,7 +70,7 @@ def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
         yield from _amr_frames(data)
 
 
-def _untagged(data: memoryview) -> memoryview:
+def untagged(data: memoryview) -> memoryview:
     """Without an ID3v2 tag, which many AAC files start with."""
     if bytes(data[:3]) != b"ID3" or len(data) < 10:
         return data
@@ -96,7 +105,7 @@ def _elements(data: memoryview) -> Iterator[tuple[int, int, int]]:
         name, unknown = int.from_bytes(data[at:sized]), (1 << 7 * width) - 1
         size, at = (int.from_bytes(data[sized : sized + width]) & unknown) % unknown, sized + width
         yield name, at, size
-        at += 0 if name in (_SEGMENT, _INFO, _CLUSTER, _GROUP) else size
+        at += 0 if name in _PARENTS else size
 
 
 def _unpadded_size(data: memoryview) -> int:
@@ -111,7 +120,7 @@ def _aac_frames(data: memoryview) -> Iterator[tuple[int, int]]:
         yield at, (size := max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF))
         at += size
         if bytes(data[at : at + 3]) == b"ID3":  # Each piece of a stream may have a tag.
-            at = len(data) - len(_untagged(data[at:]))
+            at = len(data) - len(untagged(data[at:]))
 
 
 def _amr_frames(data: memoryview) -> Iterator[tuple[int, int]]:

@@ -10,7 +10,7 @@ from dataclasses import replace
 from itertools import filterfalse, islice
 from pathlib import Path
 
-from hedgerow.corpus import dumps, id_columns, mirror, partitions, versions
+from hedgerow.corpus import dumps, editions, id_columns, mirror, partitions, versions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
 from hedgerow.corpus.formats import FORMATS
@@ -210,7 +210,7 @@ class Corpus:
 
 def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
     kind, path = FORMATS[source.format], source.path
-    reading.used.append(path)
+    all_used, reading = reading.used, replace(reading, used=[path])
     with reading_of(path):
         items = kind.read(path, reading)
         if id_columns.applies(source, reading):
@@ -219,12 +219,20 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
             items = id_columns.required(items, path, reading.options.id_column)
         own = [path] * path.is_file()
         _require_same(own)
+        tables, read = None, list[str | Path]()
         for item in chunks(
             items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS
         ):
+            read += reading.used
             if isinstance(item, Chunk):
                 _require_same([*own, *(_archives(item) if reading.options.audio else ())])
+                tables = editions.tables_among(read) if tables is None else tables
+                item = replace(item, described_by=editions.describing(item, tables, read))
+                read = []
+            all_used.extend(reading.used)
+            reading.used.clear()
             yield item
+    all_used.extend(reading.used)
 
 
 def _archives(chunk: Chunk) -> set[str]:

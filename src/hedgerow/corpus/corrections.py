@@ -15,13 +15,14 @@ import pyarrow as pa
 
 from hedgerow.api.column_names import is_key_column
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS
-from hedgerow.corpus import places
+from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.corpus import Corpus
 from hedgerow.corpus.durations import seconds_of
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import BadRow, Chunk, Options, Problem
 from hedgerow.corpus.names import (
+    DURATION_KEY,
     OWN_KEYS,
     PART_COLUMNS,
     PLACE_COLUMNS,
@@ -35,7 +36,7 @@ from hedgerow.corpus.names import (
 )
 from hedgerow.corpus.payloads import digests
 from hedgerow.corpus.supervisions import are_lhotses, completed, said_columns
-from hedgerow.corpus.times import is_time, times_of
+from hedgerow.corpus.times import is_time, span_columns, times_of
 from hedgerow.errors import InvalidInput
 
 _PLACING = (*PLACE_COLUMNS, *places.LENGTH_COLUMNS, "start", "channel")
@@ -206,7 +207,7 @@ def _by_audio(chunk: Chunk, held: Held, options: Options) -> Iterator[Chunk | Pr
             if isinstance(part, Problem):
                 yield part
             elif is_audio:
-                yield _with_own_place(part, held)
+                yield _with_own_place(_without_old_times(part, held, options), held)
             else:
                 yield from _with_place_kept(part.lacking(["payload", *part.places]), held, options)
 
@@ -220,6 +221,41 @@ def _with_keys_kept(chunk: Chunk, held: Held) -> Iterator[Chunk | Problem]:
             if changed := _changed(theirs.get(line.pop("id"), {}), line):
                 causes[row] = _IS_KEY.format(changed[0])
     return chunk.lacking(keys).without(causes)
+
+
+def _without_old_times(chunk: Chunk, held: Held, options: Options) -> Chunk:
+    """Clears the times that a line omits, if its clip has moved away from them."""
+    table, ids = chunk.table, chunk.ids()
+    asked = (
+        [] if options.times == "ignore" else ids if places.may_place(held.types) else list(held.removed(ids))
+    )
+    if not (theirs := held.last_seen(asked, [DURATION_KEY])):
+        return chunk
+    known = set[str]().union(*theirs.values(), *span_columns(frozenset(table.column_names)))
+    lines = _lines(chunk, ["id", *known.intersection(table.column_names)])
+    stale = [
+        _old_times(theirs.get(line["id"], {}), line, seconds)
+        for line, seconds in zip(lines, seconds_of(table)[0].tolist(), strict=True)
+    ]
+    if not any(stale):
+        return chunk
+    added = frozenset[str]().union(*stale).difference(table.column_names)
+    for name in sorted(added):
+        table = table.append_column(name, pa.nulls(len(table), held.types.get(name)))
+    omitted = zip(chunk.omitted or [frozenset()] * len(chunk), stale, strict=True)
+    return replace(chunk, table=table, omitted=[(each | added) - cleared for each, cleared in omitted])
+
+
+def _old_times(old: Cells, line: Cells, seconds: float) -> set[str]:
+    times = times_of(old) | places.chosen(old)
+    starts, _, durations = map(set, span_columns(frozenset({*old, *line})))
+    if chosen := old.get(TIME_COLUMNS_KEY):
+        starts.add(str(chosen).partition(",")[0])
+    given = {name: line[name] for name in starts.intersection(line)}
+    is_shifted = bool(_changed(old, {name: given[name] for name in times.intersection(given)} or given))
+    if abs(seconds - (old.get(DURATION_KEY) or seconds)) > sound.ROUNDING_S:
+        return times - line.keys() - (starts if given and not is_shifted else set())
+    return times - line.keys() - durations if is_shifted else set()
 
 
 def _with_own_place(chunk: Chunk, held: Held) -> Chunk:

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from hedgerow.corpus import decoding, shelf
+from hedgerow.corpus import decoding, gaps, shelf
 from hedgerow.corpus.model import BadRow, Segment
 from hedgerow.corpus.sound import (
     OVERSHOOT_S,
@@ -56,9 +56,14 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             if segment.is_uncut:
                 return None
             raise BadRow(f"{error}, so it cannot be cut; --whole-recordings stores it uncut") from None
-        if not (place := _place(segment, shape)) or segment.is_uncut:
+        if not (place := _place(segment, shape)):
             return None
         first, frames, channels = place
+        may_skip = not segment.by_seek and (not known or file.subtype in _LOSSY)
+        if may_skip and (first + frames) / shape.rate > once(gaps.first_gap, source):
+            raise BadRow("its recording is damaged before it ends, so it cannot be cut exactly")
+        if segment.is_uncut:
+            return None
         if (
             known
             and file.format == "MP3"
@@ -153,7 +158,11 @@ def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first
     trimmed = once(_trimmed_frames, source) if is_known and file.subtype == "VORBIS" else 0
     if trimmed and shape.channels > 2:  # The two decoders order them differently.
         raise BadRow("its recording was trimmed and has over two channels, so it cannot be cut exactly")
-    whole = _Decoding(source, _blocks if is_known and not trimmed else decoding.blocks, shape.channels)
+    whole = _Decoding(
+        source,
+        _blocks if is_known and not trimmed else _first_blocks if trimmed else decoding.blocks,
+        shape.channels,
+    )
     lengths = (
         shape.frames,
         (file if is_known else shape).frames,
@@ -172,15 +181,24 @@ def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first
 
 def _trimmed_frames(source: str | bytes) -> int:
     """Those that Vorbis holds from before its time 0. libsndfile keeps them, and drops some later ones instead."""
-    shape = shape_of(source)
-    if (excess := decoding.measure(source)[1] - shape.frames) <= 0:
+    shape = shape_of(stream := _first_stream(source))
+    if (excess := decoding.measure(stream)[1] - shape.frames) <= 0:
         return 0
-    ours, theirs = (_Decoding(source, each, shape.channels) for each in (_blocks, decoding.blocks))
+    ours, theirs = (_Decoding(source, each, shape.channels) for each in (_blocks, _first_blocks))
     for first in range(0, ours.frames, _BLOCK_FRAMES):
         block = ours.read(first, _BLOCK_FRAMES)
         if not _are_alike(block[:, 0], theirs.read(first, len(block))[:, 0]):
             return excess
     return 0  # The excess is padding at its end.
+
+
+def _first_stream(source: str | bytes) -> str | bytes:
+    with mapped(source) as data:
+        return source if (size := decoding.first_stream_bytes(data)) == len(data) else bytes(data[:size])
+
+
+def _first_blocks(source: str | bytes) -> Iterator[Any]:
+    return decoding.blocks(_first_stream(source))
 
 
 def _are_alike(one: Any, other: Any) -> bool:

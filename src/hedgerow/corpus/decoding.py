@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import io
 import re
-from collections.abc import Iterator
-from itertools import islice
+from collections.abc import Generator, Iterator
 from typing import Any
 
 import numpy as np
@@ -16,11 +15,13 @@ from hedgerow.util import giving_up
 # No playlist is among them, so a clip cannot lead to another file or to a URL.
 _CONTAINERS = "aac,aiff,amr,asf,au,caf,flac,matroska,mov,mp3,mpegts,nistsphere,ogg,w64,wav"
 _OPTIONS = {"format_whitelist": _CONTAINERS, "protocol_whitelist": "none"}
-_OPUS_BEGINS = re.compile(rb"OggS\0\x02.{22}OpusHead", re.S)
+ZEROS = bytes(64)
+"""So many show damage, where no audio can have them."""
+_OGG_GOES_ON, _OGG_BEGINS = re.compile(rb"OggS\0[^\x02]"), re.compile(rb"OggS\0\x02")
 
 
-def _frames(source: str | bytes) -> Iterator[Any]:
-    """Those of its first track of audio, with None for each packet that cannot be decoded."""
+def packets(source: str | bytes) -> Generator[Any, None, None]:
+    """Those of its first track of audio."""
     import av  # slow to load, and most imports never need it
 
     with io.BytesIO(source) if isinstance(source, bytes) else open(source, "rb") as file:
@@ -29,12 +30,26 @@ def _frames(source: str | bytes) -> Iterator[Any]:
                 for stream in container.streams.audio[:1]:
                     for packet in container.demux(stream) if stream.codec_context else ():
                         giving_up.require_wanted()
-                        try:
-                            yield from packet.decode()
-                        except av.FFmpegError:
-                            yield None
+                        yield packet
         except av.FFmpegError as error:
             raise BadRow(f"its audio cannot be decoded ({error.strerror})") from None
+
+
+def _frames(source: str | bytes) -> Iterator[Any]:
+    """With the bytes of each packet that cannot be decoded."""
+    import av
+
+    for packet in packets(source):
+        try:
+            yield from packet.decode()
+        except av.FFmpegError:
+            yield bytes(packet)
+
+
+def first_stream_bytes(ogg: Any) -> int:
+    """Those before any stream that was joined to it."""
+    body = _OGG_GOES_ON.search(ogg)
+    return second.start() if body and (second := _OGG_BEGINS.search(ogg, body.end())) else len(ogg)
 
 
 def retimed(data: bytes) -> bytes:
@@ -44,10 +59,10 @@ def retimed(data: bytes) -> bytes:
     """
     import av
 
-    file, second = io.BytesIO(), next(islice(_OPUS_BEGINS.finditer(data), 1, None), None)
+    file = io.BytesIO()
     try:
         with (
-            av.open(io.BytesIO(data[: second.start()] if second else data), "r", "ogg") as old,
+            av.open(io.BytesIO(data[: first_stream_bytes(data)]), "r", "ogg") as old,
             av.open(file, "w", "ogg") as new,
         ):
             stream = new.add_stream_from_template(old.streams.audio[0])
@@ -80,7 +95,7 @@ class _Nameless:
 def measure(source: str | bytes) -> tuple[int, int, int]:
     """Its first rate, its length in frames of that rate, and its channels."""
     first, frames = None, 0.0
-    for frame in filter(None, _frames(source)):
+    for frame in (each for each in _frames(source) if not isinstance(each, bytes)):
         first = first or frame
         frames += frame.samples * first.rate / (frame.rate or 1)
     if not first or not round(frames):
@@ -92,8 +107,8 @@ def blocks(source: str | bytes) -> Iterator[np.ndarray]:
     """All its samples, with a column for each channel. Lossless audio keeps every bit."""
     first, has_gap = None, False
     for frame in _frames(source):
-        if frame is None:
-            has_gap = bool(first)  # A capture may begin inside a packet, and a tag may follow the last.
+        if isinstance(frame, bytes):  # A capture may begin inside a packet, and a tag may follow the last.
+            has_gap |= bool(first) or ZEROS in frame
             continue
         layout = frame.rate, frame.layout.nb_channels, frame.format.name
         if has_gap or layout != (first := first or layout):

@@ -214,6 +214,7 @@ class Chunk:
     origins: Sequence[
         Span | None
     ] = ()  # once audio is read to be linked, where a file has each payload as it is
+    described_by: Mapping[str, Sequence[str]] = field(default_factory=dict)  # see `editions`
 
     def is_untyped(self, name: str) -> bool:
         return self.untyped or name in self.partitions

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.corpus import cutting, mirror, shelf, sound, versions
+from hedgerow.corpus import cutting, editions, mirror, shelf, sound, versions
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
@@ -125,6 +125,7 @@ def _load_piece(chunk: Chunk, bounds: Bounds, with_origins: bool, on_turn: bool 
                 break
         payloads = _as_column(values)
     loaded = chunk.take(kept) if problems else chunk[: len(payloads)]
+    editions.require_same(loaded)
     if with_origins:
         origins = [None if row in cut else _origin(audio) for row, audio in enumerate(loaded.audio)]
         loaded = replace(loaded, origins=origins)
