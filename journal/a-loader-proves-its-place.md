@@ -47,6 +47,23 @@ Three guesses were wrong:
 - That a repeated batch can be known by the sum of the workers' counts. Only one worker has answered by then, and the next batch matched instead.
 - That a state from before an epoch's first batch is that epoch's. A lazy sampler still has the last one's end, so that pass may be begun twice.
 
-**What no count can show.** A wrapper that reads ahead and drops its rows' ids is held only between what it had trained on and what it had read. Only the first rank has a mark.
+**What no count can show.** A wrapper that reads ahead and drops its rows' ids looks like a shuffle buffer. It was at first allowed a range of places, and is now refused. One that gives out as many rows as it reads, or reads as many for each batch, needs no ids. Such a steady one could still be holding rows at a step: it then repeats none, but a `seek` to all that it had read skips them.
 
 **Cost.** A plain loader of one dataset is not marked. Any other pays for a tally at each item, and one with a state for `state_dict` and a pickle at each step. A resume from a state makes one batch more.
+
+## Between two epochs
+
+Lightning restores no loader's state from an epoch's end. From its last step, it hands the old pass's state to the new epoch.
+
+| option | result |
+| --- | --- |
+| Drop the state, or keep it, by the kind of loader | The old rule. A dataset that spans epochs needs one, and one that starts again needs the other. |
+| Load it, begin a pass and leave that | Not built. A generator uses its state only once it runs, so the next pass would skip. |
+| Replay the last batch, and end the pass as the run did (chosen) | Exact for 11 loaders of torchdata 0.11 at 8 stops, with and without a limit and `max_steps`. |
+
+Where loaders are reloaded, a first draft guessed by the collector's list of objects whether `train_dataloader` keeps its dataset. Having Lightning reload after the replay needs no guess.
+An unbroken run begins a reloaded loader twice and a resumed one once. That is Lightning's doing, and gives a shuffle another order.
+
+## The other ranks
+
+Lightning writes the first rank's checkpoint alone. A gather in `on_save_checkpoint` was not built: a rank that saves alone, as after an exception, would hang before it wrote. The parts go through the process group's store, and the first rank waits 60 s at most, or 3 s after an exception or the fit.

@@ -8,4 +8,6 @@ If Vorbis streams with different channels or rates follow each other in one file
 
 [The script](scripts/joined_vorbis_of_two_layouts_cannot_be_cut.py) shows it.
 
-**Open.**
+**Fix.** FFmpeg is given the first stream alone.
+
+**Test.** `tests/corpus/test_corpus_inside_a_clip.py`.

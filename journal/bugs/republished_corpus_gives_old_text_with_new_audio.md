@@ -6,6 +6,6 @@
 
 **Cause.** A clip is first seen when it is loaded. The manifest has changed too, but its rows are kept from the first pass, or read from the mirror, so nothing looks at it again.
 
-**Fix.** None yet.
+**Fix.** Once a piece's audio is read, its manifest, up to eight files beside that, and its clips' own text files are looked at again. Clips that are replaced before the import first sees them, while those files stay, cannot be told.
 
-**Test.** `scripts/republished_corpus_gives_old_text_with_new_audio.py`.
+**Test.** `tests/corpus/test_republished_corpora.py`, and `scripts/republished_corpus_gives_old_text_with_new_audio.py`.

@@ -8,4 +8,6 @@ On two real ranks, `StatefulDataLoader(MapDataset(...), 4, shuffle=True)` of tor
 
 [The script](scripts/shuffle_divided_among_ranks_is_refused_with_real_torchdata.py) shows it in one process.
 
-**Open.**
+**Fix.** The generator's state is noted at each draw, and set back before each draw of a replay.
+
+**Test.** `tests/pytorch/test_states_across_epochs.py`.

@@ -11,4 +11,6 @@ A loader with a state of its own should go on at the next batch. Two kinds of `S
 
 **Fix** of the transform's number: after a transform, only `id` names a row.
 
-**Open** for rows that are drawn at random, which look like a `Subset` that was drawn anew. `tests/pytorch/test_proofs_of_place.py` has both.
+**Fix** of the draws. If the indexes repeat and the rows do not, the batch is made again, up to 24 times. It is refused only if a row that the checkpoint lacks comes every time, as under a `Subset` that was drawn anew. A changed mapping whose rows are all drawn by chance cannot be told.
+
+**Test.** `tests/pytorch/test_proofs_of_place.py`.

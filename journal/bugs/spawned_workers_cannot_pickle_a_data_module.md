@@ -6,6 +6,6 @@
 
 **Cause.** A data module holds its trainer. `Ledger` puts its own method on the fit loop, which leads to the weak dictionaries of `Feed`, and gives the `CombinedLoader` a class that no pickle can name.
 
-**Fix.** None yet.
+**Fix.** Both are pickled as Lightning's own.
 
-**Test.** `scripts/spawned_workers_cannot_pickle_a_data_module.py`.
+**Test.** `tests/pytorch/test_pickled_trainer.py`, and `scripts/spawned_workers_cannot_pickle_a_data_module.py`.

@@ -200,3 +200,10 @@ def test_an_export_has_every_clip_of_known_length(lab, tmp_path, format):
     assert [note.partition(":")[0] for note in report.notes if "libsndfile" in note] == ["c.ogg"] * (
         format == "lhotse"
     )
+
+
+def test_a_nemo_start_is_questioned_on_any_line(lab):
+    lines = [{"audio_filepath": "r.wav", "offset": n / 100, "duration": 1.0} for n in range(100)]
+    late = {"audio_filepath": "s.wav", "start": 2.0, "duration": 1.0}
+    assert "s.wav" not in lab.load({"m.json": jsonl(*lines, late), "r.wav": wav(0, 4), "s.wav": wav(1, 4)})
+    assert "NeMo would ignore its start" in lab.complaints()

@@ -245,7 +245,7 @@ def as_of_0_7(path):
         saved["contents"],
         saved["began"]["end"],
     )
-    for name in "told", "has_ended", "layout", "holds_batches", "world_size", "others":
+    for name in "told", "spent", "has_ended", "layout", "holds_batches", "world_size", "others":
         del saved[name]
     return checkpoint, saved
 
@@ -335,6 +335,7 @@ def test_so_is_a_state_that_would_empty_an_epoch(pin, tmp_path):
         return Own(MapDataset(pin, ["n"]), 2)
 
     assert fit(make, tmp_path / "c", ROWS // 2) + fit(make, tmp_path / "c") == fit(make)
-    torch.save(as_of_0_7(tmp_path / "c")[0], tmp_path / "c")
+    (as_0_7_saved_it := torch.load(tmp_path / "c")).pop("hedgerow")
+    torch.save(as_0_7_saved_it, tmp_path / "c")
     with pytest.raises(hedgerow.InvalidInput, match="the loader's state"):
         fit(make, tmp_path / "c")

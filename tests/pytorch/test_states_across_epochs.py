@@ -11,7 +11,7 @@ pytest.importorskip("lightning")
 
 import torch
 from lightning.fabric.utilities.distributed import DistributedSamplerWrapper
-from test_composed_loaders import assert_resumes, path, pin  # noqa: F401
+from test_composed_loaders import assert_resumes, moved, path, pin  # noqa: F401
 from test_lightning_loaders import ROWS, fit
 from test_lightning_stops import HOW, StatefulLoader, run
 from torch.utils.data import DataLoader, RandomSampler
@@ -120,3 +120,22 @@ def test_a_large_array_of_a_state_is_copied_only_when_it_changes(pin, path, kind
     assert sum(sizes) < 13 * Buffered.held[0].nbytes
     [state] = torch.load(path, weights_only=False)["hedgerow"]["states"]
     assert [each[0] for each in state["held"]] == [5, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("stop", [2, 3, "end"])
+def test_a_loader_that_had_run_out_does_not_lengthen_the_epoch(pin, path, stop):
+    class Short(Spanning):
+        """It has one row in each epoch's first pass, and then three."""
+
+        def __iter__(self):
+            self.skipped = self.skipped or 2 * (self.at % 3 == 0)
+            return super().__iter__()
+
+    assert_resumes(lambda *_: [Spanning(pin), Short(pin)], path, stop)
+
+
+def test_nor_does_one_that_is_resumed_by_seek(pin, path):
+    def make(epoch, steps):
+        return [moved(pin, epoch, steps, max_duration=2), moved(pin, epoch, steps % 6, max_duration=3)]
+
+    assert_resumes(make, path, 7)

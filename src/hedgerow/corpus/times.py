@@ -30,7 +30,8 @@ from hedgerow.corpus.model import (
     recording_of,
 )
 from hedgerow.corpus.names import SECONDS_COLUMNS, chosen_column, words_of
-from hedgerow.corpus.payloads import shape_of, shape_or_fault
+from hedgerow.corpus.payloads import shape_or_fault
+from hedgerow.corpus.shapes import Shapes
 
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
@@ -239,7 +240,8 @@ class Timing:
         self._reading = reading
         self._unit: str | Unreadable | None = reading.options.times
         self._slack: float | None = 0.0 if reading.options.times else None
-        self._shape = lru_cache(8)(shape_of if reading.options.audio else lambda _: None)
+        self._shapes = Shapes()
+        self._shape = lru_cache(8)(self._shapes.of if reading.options.audio else lambda _: None)
 
     def __call__(self, chunk: Chunk) -> Chunk:
         kinds = set(map(type, chunk.audio))
@@ -249,6 +251,7 @@ class Timing:
             if timed := [row for row in chunk.audio if isinstance(row, Timed)]:
                 self._unit = self._unit or _unit_of(timed, self._reading.gaps)
                 self._slack = self._slack_of(timed) if self._slack is None else self._slack
+            self._shapes.expect(chunk.audio)
             uses = Counter(map(recording_of, set(chunk.audio)))
             chunk = replace(
                 chunk, audio=[self._segment(row, uses[recording_of(row)] > 1) for row in chunk.audio]
@@ -262,7 +265,8 @@ class Timing:
     def _slack_of(self, rows: list[Timed]) -> float:
         """Where most files are as long as their parts, the clips are cut already, and some may be padded."""
         unit, cut, within = self._unit or "seconds", 0, 0
-        for row in rows[:: math.ceil(len(rows) / ROWS_TRIED)]:
+        self._shapes.expect(tried := rows[:: math.ceil(len(rows) / ROWS_TRIED)])
+        for row in tried:
             if isinstance(unit, str) and (shape := self._shape(row.recording)):
                 start, duration = _span(row, unit, shape.rate)
                 if sound.is_cut_already(start, duration, shape.seconds):
@@ -310,6 +314,7 @@ class Timing:
 
     def _uncut(self, chunk: Chunk) -> Chunk:
         """Keeps each recording whole, and says in columns where the sample is in it."""
+        self._shapes.expect(chunk.audio)
         table, parts = chunk.table, list(map(self._part, chunk.audio))
         audio: list[Audio] = list(map(_whole, chunk.audio, parts))
         columns = {

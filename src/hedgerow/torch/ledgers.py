@@ -95,7 +95,7 @@ class Ledger:
 
     def saved(self) -> dict[str, Any]:
         self._settle()
-        mark, states, shuffles, contents, epoch = self._trained
+        mark, states, shuffles, contents, epoch, spent = self._trained
         first, fewest = (*self._takes, 1, 1)[:2]
         return {
             "mark": mark.plain(),
@@ -103,6 +103,7 @@ class Ledger:
             "shuffles": shuffles,
             "contents": contents(),
             "told": epoch,
+            "spent": spent,
             "has_ended": self._has_ended,
             "layout": self._layout,
             "holds_batches": first > fewest,
@@ -111,7 +112,12 @@ class Ledger:
     def load(self, saved: dict[str, Any]) -> None:
         states = Frozen(saved["states"]) if saved["states"] else None
         self._trained = Entry(
-            Mark.saved(saved["mark"]), states, saved["shuffles"], saved["contents"].copy, saved["told"]
+            Mark.saved(saved["mark"]),
+            states,
+            saved["shuffles"],
+            saved["contents"].copy,
+            saved["told"],
+            tuple(saved["spent"]),
         )
         self._has_ended, self._saved_layout = saved["has_ended"], saved["layout"]
 
@@ -224,9 +230,8 @@ class Ledger:
             self.first_pass and self._can_replay() and self._layout == self._saved_layout
         ):
             return False
-        if all(_only_counts(each) and is_stream(each.dataset) for each in loaders):
-            return False  # torchdata would read the whole epoch again, for nothing.
-        return len(loaders) == 1 or math.inf not in self._watched.limits  # No state tells which had run out.
+        # torchdata would read the whole epoch of a stream with no state again, for nothing.
+        return not all(_only_counts(each) and is_stream(each.dataset) for each in loaders)
 
     def _is_reloaded(self) -> bool:
         every = self._feed.trainer.reload_dataloaders_every_n_epochs
@@ -237,11 +242,16 @@ class Ledger:
             self._feed.tally, self._witness = Tally(), Witness()
             begin()
 
+        def go_on() -> None:
+            begin_anew()
+            if len(self._spent()) == len(self._trained.spent):
+                self._spent()[:] = self._trained.spent
+
         self._settle()
         self._ahead.clear()
         self._takes, self._early, self._is_over = [], [], False
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
-        replay = Replay(self._trained, self._watched, self._shuffles, begin_anew, fetch, self._after)
+        replay = Replay(self._trained, self._watched, self._shuffles, go_on, fetch, self._after)
         if self.is_replayed:
             self._again, _ = replay.run()
             if not self._again:
@@ -256,7 +266,9 @@ class Ledger:
                 if getattr(loader.sampler, "next_yielded", None):  # torchdata's has yet to use its state.
                     loader.sampler.next_yielded = None
         self.was_cut, self._has_begun = False, True
-        if not self._is_over:
+        if self.is_inside:
+            go_on()
+        elif not self._is_over:
             begin_anew()
 
     def _carry_over(self, replay: Replay) -> None:
@@ -294,10 +306,20 @@ class Ledger:
         self._last_batch = parts = parts_of(batch[0]) if states and mark.may_be_shuffled() else []
         shuffles, epoch = [each.state for each in self._shuffles], self._feed.position.epoch
         self._ahead.append(
-            Entry(mark, states, shuffles, lambda: sorted(checksums(parts) - checksums(before)), epoch)
+            Entry(
+                mark,
+                states,
+                shuffles,
+                lambda: sorted(checksums(parts) - checksums(before)),
+                epoch,
+                tuple(self._spent()),
+            )
         )
         self._is_first = False
         return batch
+
+    def _spent(self) -> list[bool]:
+        return getattr(self._watched._iterator, "_consumed", [])
 
     def _frozen(self) -> Frozen | None:
         """A run that saves no checkpoint needs no state that works. One that does meets the error there."""

@@ -26,6 +26,8 @@ class Entry(NamedTuple):
     """If it may be shuffled, checksums of the batch's parts that the one before lacks. Augmentation may change some."""
     epoch: int = 0
     """The one that its datasets were told."""
+    spent: tuple[bool, ...] = ()
+    """Which of several loaders had run out, and begun again. An epoch with no length ends once all have."""
 
 
 class Replay(NamedTuple):

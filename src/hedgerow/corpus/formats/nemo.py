@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text, tree
-from hedgerow.corpus.formats.jsonl import first_keys, rows_of
+from hedgerow.corpus.formats.jsonl import rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
 from hedgerow.corpus.locate import Locator
@@ -31,7 +31,7 @@ from hedgerow.corpus.model import (
 )
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.times import as_seconds, start_column
+from hedgerow.corpus.times import as_seconds, span_columns
 
 _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 
@@ -39,8 +39,6 @@ _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     locate = Locator([path.parent], reading.options)
     stamp = Stamp.beside(path, reading)
-    start = start_column(set(first_keys(path, reading)) - {"offset"})
-    doubt = f"NeMo would ignore its {start} and take the file's beginning; to cut there, use --format jsonl"
 
     def make(record: dict[str, Any], line: int) -> Row:
         if stamp and "audio_filepath" in record:
@@ -64,7 +62,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         elif offset is not None or (tarred and _SLICE_SUFFIX.search(sample)):
             audio = Segment(recording, offset or 0.0, duration or None)
         elif duration:
-            audio = Head(recording, duration, doubt if start and record.get(start) else "")
+            audio = Head(recording, duration, _doubt(record))
         if record.get("text") is None and record.get("text_filepath"):
             record["text"] = _read_text(file := locate(record["text_filepath"]), reading)
             reading.used.append(str(file))
@@ -79,6 +77,14 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
     with Lookup() as members:
         shards = _Shards(path, reading, members)
         yield from rows_of(path, reading, make)
+
+
+def _doubt(record: dict[str, Any]) -> str:
+    for start in filter(record.get, span_columns(frozenset(record)).starts[:1]):
+        return (
+            f"NeMo would ignore its {start} and take the file's beginning; to cut there, use --format jsonl"
+        )
+    return ""
 
 
 def _read_text(file: Recording, reading: Reading) -> str:

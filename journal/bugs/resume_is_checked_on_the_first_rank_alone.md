@@ -1,0 +1,11 @@
+# A resume is checked on the first rank alone
+
+**Found by** a model that tested the connectors.
+
+**It showed** as a wrong `seek` that the second rank obeyed. Every rank also got the first one's state.
+
+**Cause.** Lightning writes only the first rank's checkpoint.
+
+**Fix.** It now has [each rank's record](../a-loader-proves-its-place.md#the-other-ranks). Without those, only a plain loader resumes inside an epoch. On another number of ranks a state is refused, and a `seek` is still checked on the first alone.
+
+**Test.** `tests/pytorch/test_torch_ranks.py`.
