@@ -8,7 +8,7 @@ from functools import cache
 import numpy as np
 import pytest
 import soundfile
-from corpora import RATE, Lab, encode, jsonl
+from corpora import RATE, Lab, encode, jsonl, wav
 from recordings import heard, made, remuxed, sweep
 
 from hedgerow.corpus import cutting, export_snapshot, sound
