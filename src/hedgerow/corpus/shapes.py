@@ -27,7 +27,7 @@ class Shapes:
 
     def of(self, recording: Recording) -> Shape | None:
         if recording not in self._known:
-            if not (_is_decoded(recording) and recording in self._expected):
+            if not (_is_decoded(recording) and str(recording) in self._expected):
                 return shape_of(recording)
             files, context = [recording, *islice(self._expected, _AT_ONCE - 1)], copy_context()
             shapes = prefetch(lambda each: context.copy().run(shape_of, each), files, _AT_ONCE)

@@ -82,7 +82,7 @@ class Feed:
         fetcher = self._fetcher
         counts = fetcher.fetched, fetcher.done
         try:
-            return type(fetcher).__base__.__next__(fetcher)
+            return fetcher.__class__.__base__.__next__(fetcher)
         finally:
             fetcher.fetched, fetcher.done = counts
 
