@@ -6,6 +6,6 @@
 
 **Cause.** After a sample fails, the command calls `fn` again on a batch that is committed. If that fails, it ends the worker, with the halves that it had computed, and each death counts against the batch's samples.
 
-**Fix.** None yet.
+**Fix.** The worker first goes on with its batch. If `fn` works on any more of it, the test told nothing, and is not made again. Otherwise it commits what it has computed before it ends, so a death costs time and no sample.
 
-**Test.** `scripts/enrich_takes_a_fn_that_overwrites_nothing_for_spoiled.py`.
+**Test.** `test_a_fn_that_refuses_any_sample_that_it_has_had_loses_no_sound_one`, and `scripts/enrich_takes_a_fn_that_overwrites_nothing_for_spoiled.py`.

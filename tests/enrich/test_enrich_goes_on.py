@@ -152,7 +152,30 @@ def test_a_bad_sample_costs_a_commands_worker_two_more_rows():
         sizes.append(len(rows))
         return double(rows)
 
-    computer = Computer(fn, ["y"], list, [], pytest.fail)
+    computer = Computer(fn, ["y"], list, [], can_restart=True)
     for start in 0, 64:
         computer.compute(pa.table({"id": ids(64, start), "x": range(start, start + 64)}))
-    assert sum(sizes) == 127 + 2
+    assert sum(sizes) == 127 + 2 and not computer.seems_spoiled
+
+
+OVERWRITES_NOTHING = """
+from enrich_rig import double
+
+def run(rows):
+    assert {bad} not in rows["x"].to_pylist()
+    for each in rows["id"].to_pylist():
+        open(each + ".npy", "x").close()
+    return double(rows)
+"""
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+@pytest.mark.parametrize("bad", [21, 23], ids=["inside its batch", "at its end"])
+def test_a_fn_that_refuses_any_sample_that_it_has_had_loses_no_sound_one(store, address, n, tmp_path, bad):
+    load(store, n.main, 32)
+    (tmp_path / "job.py").write_text(OVERWRITES_NOTHING.format(bad=bad))
+    arguments = f"-m hedgerow enrich {n.main} --producer p --keys y --fn job:run --batch-size 8".split()
+    how = {"env": environment(address, tmp_path), "cwd": tmp_path, "timeout": 200}
+    done = subprocess.run([sys.executable, *arguments], capture_output=True, text=True, **how)
+    assert missing(store, n.main) == ids(1, bad)
+    assert bad == 23 or "A worker died" not in done.stderr

@@ -46,7 +46,7 @@ class Computer:
         keys: Sequence[str],
         managed: Callable[[], list[pa.Table]],
         earlier_stops: Sequence[str],
-        on_spoiled: Callable[[BaseException], object] | None = None,
+        can_restart: bool = False,
     ) -> None:
         """`managed` finds samples that have their keys from earlier. With none, a broken `fn` looks
         like a stretch of bad samples. A first run then stops, and one with that among its `earlier_stops` goes on.
@@ -60,11 +60,13 @@ class Computer:
         self.last_error: BaseException | None = None
         self.streak: dict[str, str] = {}
         """The samples that have failed since `fn` last worked, with the reasons."""
+        self.seems_spoiled = False
+        """Whether `fn` has failed on an earlier success, and not worked since. That takes `can_restart`."""
         self._fn = fn
         self._keys = keys
         self._managed = managed
         self._earlier_stops = earlier_stops
-        self._on_spoiled = on_spoiled
+        self._looks_for_spoiling = can_restart
         self._patience = MAX_FAILURES_IN_A_ROW
         self._known_good: pa.Table | None = None
         self._crossings = 0
@@ -124,8 +126,8 @@ class Computer:
                 raise
             self.last_error = error
             if len(given) == 1:
-                if self._on_spoiled and self._known_good is not None and not self.works_on_a_success():
-                    self._on_spoiled(error)
+                if self._looks_for_spoiling and self._known_good is not None and not self.seems_spoiled:
+                    self.seems_spoiled = not self.works_on_a_success()
                 reason = f"{type(error).__name__}: {error}"[:_REASON_CHARACTERS]
                 reason = reason.encode(errors="backslashreplace").decode()
                 out.failed[positions[0]] = self.streak[given["id"][0].as_py()] = reason
@@ -133,8 +135,10 @@ class Computer:
             return False
         out.parts.append(checked(result, given["id"], self._keys))
         self.streak, self._patience = {}, MAX_FAILURES_IN_A_ROW
-        if self._known_good is None:
-            self._known_good = given if self._on_spoiled else given.take([0])  # It may need several rows.
+        if self.seems_spoiled:  # It fails by chance, or on any sample that it has had. So that tells nothing.
+            self.seems_spoiled = self._looks_for_spoiling = False
+        if self._known_good is None:  # It may need several rows.
+            self._known_good = given if self._looks_for_spoiling else given.take([0])
         return True
 
     def works_on_a_success(self) -> bool | None:
@@ -148,6 +152,7 @@ class Computer:
                     raise
             else:
                 self.streak, self._patience, self._known_good = {}, MAX_FAILURES_IN_A_ROW, good
+                self.seems_spoiled = False
                 return True
         return False if samples else None
 

@@ -116,7 +116,7 @@ class _Worker:
             job.keys,
             self._managed,
             self._session.call(protocol.GetStops(job)),
-            order.on_spoiled,
+            order.on_spoiled is not None,
         )
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
@@ -158,20 +158,20 @@ class _Worker:
         while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
             upcoming = pool.submit(self._load)
             computed = self._computer.compute(loaded.rows.select(self._columns))
-            self._die_if_unproven()
             result = key_types.joined(
                 self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
             )
             self._computed += len(result)
             self._order.progress(len(result), 0)
             pool.submit(self._save, loaded, computed, result).result()  # Signals land here, and not in it.
+            if self._order.on_spoiled and self._computer.last_error and self._must_restart():
+                self._order.on_spoiled(self._computer.last_error)
 
-    def _die_if_unproven(self) -> None:
+    def _must_restart(self) -> bool:
         """The first batch may have spoiled `fn`. A successor tries an earlier success before any batch."""
         computer, order = self._computer, self._order
         is_open = computer.broken and not (computer.unproven_stop or order.life.is_doubted)
-        if is_open and order.on_spoiled and computer.last_error:
-            order.on_spoiled(computer.last_error)
+        return computer.seems_spoiled or (is_open and order.on_spoiled is not None)
 
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
@@ -329,7 +329,8 @@ class _Worker:
                 todo, skipped = todo + again, skipped + dropped
         failed = {int(loaded.addresses[position]): reason for position, reason in computed.failed.items()}
         lots = list(map(Samples.of, filter(len, todo)))
-        self._link.finish(Done(loaded.task, lots, failed=failed, skipped=skipped))
+        if not self._must_restart():  # Otherwise its death counts against what is left of the batch.
+            self._link.finish(Done(loaded.task, lots, failed=failed, skipped=skipped))
 
     def _fill(self, result: pa.Table, reading: _Reading) -> tuple[int, bool]:
         """How many samples got values, and whether none was dropped as outdated."""
