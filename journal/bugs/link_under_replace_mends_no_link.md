@@ -6,6 +6,6 @@
 
 **Cause.** `links.mend` looks only at commits with `unchanged` rows, and at the links that the new commit shows. A replaced row has the new link.
 
-**Fix.** None yet.
+**Fix.** After a replacement it looks at the links of the commit before. It reads only those with the same audio at another path.
 
-**Test.** `scripts/link_under_replace_mends_no_link.py`.
+**Test.** `test_so_does_a_link_that_replaces_a_dead_one`, and `scripts/link_under_replace_mends_no_link.py`.

@@ -162,11 +162,21 @@ def test_a_stored_copy_mends_every_link_that_its_row_had(lab, n):
     lab.load()
     lab.store.pin(n.main, n.first)
     rename(lab, "wavs", "second")
-    lab.load(replace=True)
+    shutil.copytree(lab.folder / "second", lab.folder / "wavs")
+    assert lab.load(replace=True, skip=["wavs"]).stored == 0
+    shutil.rmtree(lab.folder / "wavs")
     lab.store.pin(n.main, n.second)
     rename(lab, "second", "third")
     lab.load(link=False, replace=True)
     without_source(lab, "first", "second", "main")
+
+
+def test_so_does_a_link_that_replaces_a_dead_one(lab, n):
+    lab.load()
+    lab.store.pin(n.main, n.first)
+    rename(lab, "wavs", "second")
+    assert lab.load(replace=True).stored == len(CLIPS)
+    without_source(lab, "first", "main")
 
 
 def test_a_first_copy_absorbs_the_receivers_links(lab, tmp_path, n):

@@ -105,12 +105,19 @@ def unabsorbed_among(session: Session, ids: pa.ChunkedArray, commit: str = "") -
 
 
 def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: pa.Table) -> set[str]:
-    """After an import by link, store the clips whose rows kept an older link that is dead. Returns their ids."""
-    if not commit.unchanged or LINK not in rows.column_names:
+    """After an import by link, store the clips whose rows had an older link that is dead. Returns their ids."""
+    replaces = bool(commit.added) and (request.replace or request.restore)
+    if not (commit.unchanged or replaces) or LINK not in rows.column_names:
         return set()
-    given, dead = dict(zip(rows["id"].to_pylist(), rows[LINK].to_pylist(), strict=True)), set[str]()
-    for batch in unabsorbed_among(session, rows["id"], commit.id):
-        if older := [it for it in batch if given[it.id] not in (None, it.link)]:
+    given, dead = {id: at for at, id in enumerate(rows["id"].to_pylist())}, set[str]()
+
+    def has_moved(old: Unread) -> bool:
+        new = rows[LINK][at := given[old.id]].as_py()  # It has no key yet.
+        is_elsewhere = new and new[payloads.KEY_BYTES :] != old.link[payloads.KEY_BYTES :]
+        return bool(is_elsewhere) and old.link.startswith(payloads.key_of(rows["payload"][at].as_py()))
+
+    for batch in unabsorbed_among(session, rows["id"], commit.parents[0] if replaces else commit.id):
+        if older := list(filter(has_moved, batch)):
             dead.update(
                 it.id for it, data in zip(older, fetch(older), strict=True) if not isinstance(data, bytes)
             )
