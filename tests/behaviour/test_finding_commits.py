@@ -70,6 +70,19 @@ def test_the_log_of_one_sample(store, n, main, fork):
         store.log(n.main, id="nobody")
 
 
+@pytest.mark.parametrize("is_undone_elsewhere", [False, True])
+def test_it_lists_no_merge_of_an_equal_rerun(store, n, main, fork, is_undone_elsewhere):
+    job, other = fork(n.job), fork(n.other)
+    for branch, samples in (main, "x"), (other, "xy"), (job, "xy"):
+        branch.import_rows({"id": list(samples)})
+        branch.attach("p", table("a", k=[1]))
+        if branch is other and is_undone_elsewhere:
+            other.remove(["x"])
+            other.detach("p")
+    merge = store.merge(n.job, n.main)
+    assert [merge in store.log(n.main, id=sample) for sample in "axy"] == [False, False, True]
+
+
 @pytest.mark.parametrize("shorten", [short_commit_id, lambda whole: whole[:16]])
 def test_a_short_id_works_wherever_an_id_does(store, n, main, fork, shorten):
     whole = fork(n.job).import_rows(table("d")).id

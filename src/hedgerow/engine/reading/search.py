@@ -1,6 +1,7 @@
 """Finding a commit along first parents without walking them: by its time, or by what it did to a sample."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime, timedelta
 
 import pyarrow as pa
@@ -10,11 +11,12 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing.batch import CLOCKS_AGREE
 from hedgerow.engine.operations.intake import checked_ids
-from hedgerow.engine.reading import provenance
+from hedgerow.engine.reading import cell_names, provenance
 from hedgerow.engine.reading.ancestry import Test, earliest, turns
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.storage.objects import Lost
 
 LEAP = timedelta(days=30)
 """Only a stamp this far in the future is overruled. A shorter one would make more quiet spells need a seal."""
@@ -85,7 +87,7 @@ def _test(commits: Commits, passes: Callable[[StoredCommit], bool]) -> Test:
 async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merged: bool) -> list[Commit]:
     """Those that wrote, removed or merged in its row or a value of it, newest first."""
     version = await engine.commits.version(head)
-    claims = claim_ids(engine.store.secret, checked_ids(pa.array([sample_id])))
+    claims = claim_ids(engine.store.secret, ids := checked_ids(pa.array([sample_id])))
     addresses = await provenance.candidates(engine, head, version, claims)
     if not (await version.holds(addresses)).any():
         raise NotFound(f"there has never been a sample {sample_id!r:.200} here, or a subset left it out")
@@ -93,8 +95,24 @@ async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merge
         commit.id: commit
         async for commit, held, before in turns(engine.commits, head, addresses)
         if not commit.is_subset or (before.any() and not held.any())
+        if not (len(commit.parents) > 1 and before.any() and await _leaves_as_it_was(engine, commit, ids))
     }
     if merged:
         written = await provenance.known_writers(engine, head, addresses)
         found |= {commit.id: commit for commit, _ in written.values()}
     return sorted(found.values(), key=lambda commit: commit.time, reverse=True)
+
+
+async def _leaves_as_it_was(engine: Engine, merge: Commit, ids: pa.Array) -> bool:
+    """Which of two equal writes a merge keeps can depend on unrelated branches, so only the contents tell."""
+
+    async def contents(commit_id: Pointer) -> tuple[pa.Table, pa.Table]:
+        version = await engine.commits.version(commit_id)
+        values = await cell_names.all_values(engine, version, ids)
+        row = await cell_names.shown(engine, version, ids, "", "", with_payloads=False)
+        return row, values.sort_by([("column", "ascending"), ("payload", "ascending")])
+
+    with suppress(Lost):
+        after = await contents(merge.id)
+        return len(after[0]) > 0 and after == await contents(merge.parents[0])
+    return False
