@@ -48,6 +48,18 @@ def test_a_row_that_the_target_has_corrected_conflicts_with_it(store):
     assert values(store, "team") == values(store, "older")
 
 
+@pytest.mark.parametrize("prefer", ["into", "source"])
+def test_so_does_one_that_it_has_back_only_by_reverting_a_merge_down(store, prefer):
+    whole = next(store.log("part")).parents[0]
+    store.create_branch("team", "older").import_rows({"id": ["own"]})
+    store.revert(store.merge(whole, "team").id, "team")
+    with pytest.raises(Conflict, match="'gone' was withdrawn on one side"):
+        store.merge("part", "team")
+    for policy in prefer, None:
+        store.merge("part", "team", policy)
+        assert ("gone" in values(store, "team")) == (prefer == "into")
+
+
 def test_an_older_job_does_not_bring_the_removed_sample(store):
     store.create_branch("team", "part")
     with pytest.raises(Conflict, match="'gone' was removed before the subset"):

@@ -99,7 +99,7 @@ async def unrevised(engine: Engine, before: Version, after: Version) -> AsyncIte
     """The ids that a commit withdrew or freed only by the notes which format 4 kept beside their cells."""
     turned = await TAKEN_BACK.on(before) ^ await TAKEN_BACK.on(after)
     notes = {*await _old_notes(engine, after, await after.beyond(before)), *map(int, turned)}
-    async for claims in _named_by(engine, notes, []):
+    async for claims in named_by(engine, notes, []):
         cells, every = RowCells(engine, claims), np.arange(len(claims.keys))
         yield claims.take(await cells.revisions(before, every) == await cells.revisions(after, every))
 
@@ -108,7 +108,7 @@ async def merge_unrevised(draft: Draft, source: Version, difference: Difference,
     """Rule on the ids that are renewed or that the source's old notes name, unless the merge brings their revisions."""
     engine = draft.engine
     notes = await _old_notes(engine, source, difference)
-    async for claims in _named_by(engine, notes, [*draft.renewed[0], *draft.renewed[1]]):
+    async for claims in named_by(engine, notes, [*draft.renewed[0], *draft.renewed[1]]):
         matches = await lookup.probe_live(engine, claims, source, draft.target)
         theirs = await lookup.find(source, matches, len(claims.keys))
         is_old = await draft.target.states(theirs.revisions >> POSITION_BITS) & SEEN != 0
@@ -116,7 +116,7 @@ async def merge_unrevised(draft: Draft, source: Version, difference: Difference,
         await rows.join(draft, rows.Offer(claims, theirs, source=source), policy, matches, at)
 
 
-async def _named_by(engine: Engine, notes: Iterable[int], more: list[Claims]) -> AsyncIterator[Claims]:
+async def named_by(engine: Engine, notes: Iterable[int], more: list[Claims]) -> AsyncIterator[Claims]:
     """Each id once, in parts that fit a segment."""
     entries = await engine.segments.entries(numbers) if (numbers := sorted(notes)) else {}
     if parts := more + [await engine.segments.claims(each) for each in entries.values()]:

@@ -4,15 +4,18 @@ import numpy as np
 
 from hedgerow.engine.cells import lookup, withdrawals
 from hedgerow.engine.core import Engine
-from hedgerow.engine.drafting import rows
+from hedgerow.engine.drafting import rows, withdrawing
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import lineage
+from hedgerow.engine.merging import renewals
+from hedgerow.engine.notes import known_reverts
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format import pack
+from hedgerow.format.claims import I64, POSITION_BITS, Claims
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
-from hedgerow.format.segment import Segment, addresses_of
+from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import ROWS, SEEN
 
 _KEPT_SINCE_FORMAT = 5
@@ -24,13 +27,20 @@ async def bring_withdrawals(draft: Draft, source: Version, policy: Policy) -> No
         return
     engine, nearer = draft.engine, [source]
     for subset_id in await lineage.subsets(engine, draft.source_id):
-        whole = await engine.commits.version((await engine.commits.get(subset_id)).parents[0])
+        whole = await engine.commits.version(whole_id := (await engine.commits.get(subset_id)).parents[0])
         if await _lacks_removals(engine, subset_id):
+            reverts = await known_reverts.beyond(draft.attempt, draft.target, source)
+            draft.renewed[1].extend(
+                renewed := await renewals.ended_by(draft, whole_id, draft.target, reverts)
+            )
+            async for claims in withdrawing.named_by(engine, (), renewed):
+                await _bring(draft, whole, nearer, claims, None, policy)
             beyond = await whole.beyond(draft.target)
             unseen = beyond.take((beyond.theirs & SEEN | beyond.ours & ROWS) == 0).live()
             for number, segment in sorted((await engine.segments.entries(unseen.tolist())).items()):
                 if segment.producer == ROW_PRODUCER:
-                    await _bring(draft, whole, nearer, number, segment, policy)
+                    claims = await engine.segments.claims(segment)
+                    await _bring(draft, whole, nearer, claims, addresses_of(number, segment), policy)
         nearer.append(whole)
 
 
@@ -39,14 +49,21 @@ async def _lacks_removals(engine: Engine, subset_id: Pointer) -> bool:
 
 
 async def _bring(
-    draft: Draft, whole: Version, nearer: list[Version], number: int, segment: Segment, policy: Policy
+    draft: Draft, whole: Version, nearer: list[Version], claims: Claims, revisions: I64 | None, policy: Policy
 ) -> None:
-    """A version that knows an id, and comes from the whole, speaks for itself."""
-    engine, claims = draft.engine, await draft.engine.segments.claims(segment)
+    """Joins the withdrawals that the whole stores at these `revisions`, or else where the target has seen them.
+
+    A version that knows an id, and comes from the whole, speaks for itself.
+    """
+    engine = draft.engine
     versions = whole, draft.target, *nearer
     matches = await lookup.probe_live(engine, claims, *versions)
-    theirs, ours, *others = [await lookup.find(each, matches, segment.size) for each in versions]
-    at = np.flatnonzero((theirs.revisions == addresses_of(number, segment)) & ~np.any(others, axis=(0, 1)))
+    theirs, ours, *others = [await lookup.find(each, matches, len(claims.keys)) for each in versions]
+    if revisions is None:
+        is_meant = await draft.target.states(theirs.revisions >> POSITION_BITS) & SEEN != 0
+    else:
+        is_meant = theirs.revisions == revisions
+    at = np.flatnonzero(is_meant & ~np.any(others, axis=(0, 1)))
     at = at[await withdrawals.among(engine, whole, theirs.take(at), claims.take(at))]
     draft.rests_on_all_rows |= not ours.rows[at].all()
     await rows.join(draft, rows.Offer(claims, theirs, source=whole), policy, matches, at[ours.rows[at] != 0])

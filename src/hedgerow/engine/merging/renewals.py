@@ -28,9 +28,17 @@ async def note(draft: Draft, source: Version, reverts: list[Revert]) -> None:
         theirs = await known_reverts.beyond(attempt, source, target)
     sides = (attempt.branch(draft.branch)[0].head, source, theirs), (draft.source_id, target, reverts)
     for renewed, (side_id, other, lacked) in zip(draft.renewed, sides, strict=True):
-        for revert in lacked:
-            for undone in revert.undone:
-                renewed += await _ended(draft, side_id, other, revert, undone)
+        renewed += await ended_by(draft, side_id, other, lacked)
+
+
+async def ended_by(draft: Draft, side_id: Pointer, other: Version, reverts: list[Revert]) -> list[Claims]:
+    """The ids whose withdrawals on one side are to be renewed, for these reverts on the other."""
+    return [
+        claims
+        for revert in reverts
+        for undone in revert.undone
+        for claims in await _ended(draft, side_id, other, revert, undone)
+    ]
 
 
 async def _ended(
