@@ -7,9 +7,6 @@ import hedgerow
 from hedgerow.corpus import import_corpus
 
 WHERES = pytest.mark.parametrize("where", [None, "id != 'nobody'"], ids=["whole", "subset"])
-AS_A_RESTORE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a copy carries the revert of a removal as a restore"
-)
 
 
 class Stores:
@@ -80,9 +77,6 @@ def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_betwee
 
 
 @WHERES
-@pytest.mark.parametrize(
-    ("is_sent_between", "asked"), [(False, 3), (True, 1), pytest.param(True, 3, marks=AS_A_RESTORE)]
-)
-def test_one_whose_removal_was_reverted_is_not_withdrawn(stores, is_sent_between, asked, where):
-    found = imported_after(stores, "remove undo revert", is_sent_between, where)
-    assert found[:asked] == [["first", "one"]] * asked
+@pytest.mark.parametrize("is_sent_between", [False, True])
+def test_one_whose_removal_was_reverted_is_not_withdrawn(stores, is_sent_between, where):
+    assert imported_after(stores, "remove undo revert", is_sent_between, where) == [["first", "one"]] * 3

@@ -1,4 +1,4 @@
-"""A copy carries what the pin shows and what it has lost, dated at its arrival. It carries no other past."""
+"""A copy carries what the pin shows and what it has lost. It carries no other past."""
 
 from contextlib import nullcontext
 
@@ -112,13 +112,37 @@ def test_a_copied_write_is_later_than_a_removal_from_before_its_arrival(stores):
     assert keys(receiver) == {"a": 1, "b": 1}
 
 
-def test_a_copied_removal_takes_and_counts_equal_work_from_before_its_arrival(stores):
+@pytest.mark.parametrize("prefer", ["into", "source"])
+@pytest.mark.parametrize("of_row", [False, True])
+def test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw(stores, of_row, prefer):
     sender, receiver = stores
-    sender.branch("main").detach("p", ids=["a"])
+    if of_row:
+        for store in stores:
+            store.branch("main").remove(["a"])
+        receiver.branch("main").import_rows({"id": ["a"]}, restore=True)
+    else:
+        sender.branch("main").detach("p", ids=["a"])
+        for value in 2, 1:
+            put(receiver.branch("main"), "a", value)
+    with pytest.raises(hedgerow.Conflict):
+        send(sender, receiver)
+    receiver.merge("next", "main", prefer=prefer)
+    put(sender.branch("main"), "b", 2)
+    send(sender, receiver, "last")
+    assert keys(receiver) == ({"a": 1, "b": 2} if prefer == "into" else keys(sender))
+
+
+@pytest.mark.parametrize("count", [1, 50])
+def test_so_it_does_with_rows_that_were_corrected_and_changed_back(stores, count):
+    (sender, receiver), ids = stores, [f"s{number}" for number in range(count)]
+    sender.branch("main").import_rows({"id": ids, "n": [1] * count})
+    send(sender, receiver, "first")
+    sender.branch("main").remove(ids)
     for value in 2, 1:
-        put(receiver.branch("main"), "a", value)
-    send(sender, receiver)
-    assert (keys(receiver), next(receiver.log("main")).removed) == ({"a": None, "b": 1}, 1)
+        receiver.branch("main").import_rows({"id": ids, "n": [value] * count}, replace=True)
+    with pytest.raises(hedgerow.Conflict) as conflict:
+        send(sender, receiver)
+    assert conflict.value.total == count
 
 
 def test_a_copied_removal_spares_other_work(stores):

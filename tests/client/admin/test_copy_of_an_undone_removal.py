@@ -1,29 +1,58 @@
 """An id whose only `remove` was reverted is free once its import is, in the receiver as in the sender."""
 
+from contextlib import nullcontext
+
 import pytest
 
 import hedgerow
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="a copy carries the revert as a restore")
-def test_the_receiver_may_import_it_again(tmp_path):
+@pytest.mark.parametrize("is_sent_between", [True, False])
+@pytest.mark.parametrize("back_by", ["revert", "restore"])
+@pytest.mark.parametrize("has_its_own", [False, True])
+def test_the_receiver_may_import_it_again(tmp_path, is_sent_between, back_by, has_its_own):
     lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
     main, received = lab.create_branch("main"), laptop.create_branch("main")
 
     def send(name):
         lab.pin("main", name)
         lab.copy(name, laptop)
-        laptop.merge(name, "main")
+        laptop.merge(name, "main", prefer="into" if has_its_own else None)
 
     main.import_rows({"id": ["other"]})
     wrong = main.import_rows({"id": ["a"], "n": [1]})
     send("imported")
     removal = main.remove(["a"])
+    if has_its_own:
+        received.remove(["a"])
     send("removed")
-    lab.revert(removal.id, "main")
-    send("back")
+    if back_by == "revert":
+        lab.revert(removal.id, "main")
+    else:
+        main.import_rows({"id": ["a"]}, restore=True)
+        wrong = next(lab.log("main"))
+    if is_sent_between:
+        send("back")
     lab.revert(wrong.id, "main")
     send("reverted")
 
-    assert main.import_rows({"id": ["a"], "n": [2]}).added == 1
-    assert received.import_rows({"id": ["a"], "n": [2]}).added == 1
+    for branch in main, received:
+        is_withdrawn = back_by == "restore" or (has_its_own and branch is received)
+        with pytest.raises(hedgerow.Conflict, match="withdrawn") if is_withdrawn else nullcontext():
+            assert branch.import_rows({"id": ["a"], "n": [2]}).added == 1
+
+
+def test_a_store_that_never_had_the_withdrawal_does_not_end_it(tmp_path):
+    lab, laptop, third = (hedgerow.connect(tmp_path / name) for name in "abc")
+    (main := lab.create_branch("main")).import_rows({"id": ["a", "other"]})
+    lab.pin("main", "v1")
+    main.remove(["a"])
+    lab.pin("main", "v2")
+    for name in "v1", "v2":
+        lab.copy(name, laptop)
+    laptop.copy("v2", third)
+    third.revert(third.create_branch("work", "v2").import_rows({"id": ["a"]}).id, "work")
+    third.pin("work", "back")
+    third.copy("back", laptop)
+    with pytest.raises(hedgerow.Conflict, match="withdrawn"):
+        laptop.create_branch("work", "back").import_rows({"id": ["a"], "n": [2]})

@@ -37,19 +37,23 @@ _AGAIN = bytes(NAME_BYTES)
 """Release 0.7.0 stored the withdrawals of all such segments under this name, so each has it besides its own."""
 
 
-async def among(engine: Engine, version: Version, found: Found, claims: Claims) -> Mask:
+async def among(
+    engine: Engine, version: Version, found: Found, claims: Claims, or_restored: bool = False
+) -> Mask:
     """Given where the version has the rows with these claims."""
-    is_withdrawn: Mask = (found.rows == 0) & (found.revisions != 0)
+    is_withdrawn: Mask = ((found.rows == 0) | or_restored) & (found.revisions != 0)
     if not len(at := np.flatnonzero(is_withdrawn)):
         return is_withdrawn
     steps = await read_rows(engine, version, found.take(at), claims.take(at))
-    ask = partial(rulings.for_each, _is_withdrawn, steps, [], np.arange(len(at)), len(at))
+    ask = partial(
+        rulings.for_each, partial(_is_withdrawn, or_restored), steps, [], np.arange(len(at)), len(at)
+    )
     is_withdrawn[at] = (await offload(len(at) * rulings.WORK_BYTES, ask))[0]
     return is_withdrawn
 
 
-def _is_withdrawn(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
-    return cell.is_withdrawn(), stored_cells.encode(EMPTY)
+def _is_withdrawn(or_restored: bool, cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
+    return bool(cell.withdrawals()) if or_restored else cell.is_withdrawn(), stored_cells.encode(EMPTY)
 
 
 async def beyond(ones: list[Step], others: list[Step], count: int) -> tuple[Mask, pa.Array]:

@@ -140,6 +140,8 @@ class Draft:
         self.derivation: Derivation | None = None
         """That of the values which it stores."""
         self.reverted = ""
+        self.is_copied = False
+        """Whether it repeats another store's removals."""
         self.restores_bases = False
         self.spare_bases: list[tuple[str, str, I64, I64]] = []
         """For a producer, a key and some rows, the bases of the equal values that a merge did not keep."""
@@ -169,7 +171,7 @@ class Draft:
         """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
         part = Draft(self.attempt, self.branch, self.target, self.fence)
         part.conflicts, part.source_id, part.order = self.conflicts, self.source_id, self.order
-        part.renewed = self.renewed
+        part.renewed, part.is_copied = self.renewed, self.is_copied
         return part
 
     def include(self, part: "Draft") -> None:

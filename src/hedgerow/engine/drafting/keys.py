@@ -264,6 +264,8 @@ class _Join:
         left = self.is_offered
         if self.offer.source:
             return await self._take_short_cuts_of_merge(self.offer.source)
+        if policy == "undo" and self.draft.is_copied:  # A bare link could not say so.
+            return left & ours.present
         if policy == "undo":
             self._take(left & ~theirs.present & ours.present, ours.links_of_writes(policy))
             return left & theirs.present
@@ -356,6 +358,7 @@ class _Join:
             np.zeros(len(at), bool),
             not self.is_mended,
             self.is_untyped,
+            self.draft.is_copied,
         )
         ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
         for why, refused in ruled.refusals.items():

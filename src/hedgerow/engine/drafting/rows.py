@@ -4,6 +4,7 @@ Rows that were never removed or replaced take a short cut past the merge rules, 
 """
 
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -275,7 +276,9 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         ):
             sides[side] = [*sides[side], withdrawals.renewing(at)]
     args = *sides, policy, await _are_merged(draft, offer, policy, here, there)
-    ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
+    ruled = await offload(
+        len(known) * rulings.WORK_BYTES, partial(rulings.rule, is_copied=draft.is_copied), *args
+    )
     for _, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         ruled.takes_theirs[at] |= ruled.keeps_ours[at]
         ruled.keeps_ours[at] = ruled.is_ours[at] = False

@@ -22,13 +22,15 @@ async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
     return ids.filter((found.rows == 0) & (found.revisions != 0))
 
 
-async def withdrawn(engine: Engine, versions: Sequence[Version], ids: pa.Array) -> pa.Array:
+async def withdrawn(
+    engine: Engine, versions: Sequence[Version], ids: pa.Array, or_restored: bool = False
+) -> pa.Array:
     """Those that the first version which knows them has withdrawn."""
     claims = claim_ids(engine.store.secret, ids)
     at, is_withdrawn = np.arange(len(ids)), np.zeros(len(ids), bool)
     for version in versions:
         found = await lookup.find(version, await lookup.probe(engine, version, claims.take(at)), len(at))
-        is_withdrawn[at] = await withdrawals.among(engine, version, found, claims.take(at))
+        is_withdrawn[at] = await withdrawals.among(engine, version, found, claims.take(at), or_restored)
         at = at[(found.rows | found.revisions) == 0]
     return ids.filter(is_withdrawn)
 

@@ -18,6 +18,7 @@ union, needs no base, and ends the same in any order:
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
 | A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
+| A copied removal | has the name of its name in the past. It may be older than any put that it does not know. | 3 |
 | A cell is withdrawn | if it has a withdrawal, and no content stands. | 2 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
 | A merge | is refused in the five cases of `_objection`, unless it prefers a side. | 3, 8 |
@@ -120,6 +121,9 @@ class Cell(Struct, gc=False):
         """Those that found no row."""
         return {name for name in self.withdrawals() if self.removals[name].content == name}
 
+    def is_copied(self, removal: bytes, name: Namer) -> bool:
+        return name(removal) in self.past
+
     def is_withdrawn(self) -> bool:
         return self.content is None and bool(self.withdrawals())
 
@@ -160,6 +164,8 @@ class Occasion(NamedTuple):
     name: Namer = name_of
     is_untyped: bool = False
     """Whether it writes values whose type is open, and could be that of those which they replace."""
+    is_copied: bool = False
+    """Whether it repeats what was undone in another store, at a time that this log cannot tell."""
 
 
 def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -175,6 +181,8 @@ def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refu
         return (
             cell if cell.is_withdrawn() else _taken_back(ours, theirs.withdrawals() & ours.bare_withdrawals())
         )
+    if policy == "undo" and now.is_copied and ours.is_withdrawn():
+        return _without_copied_withdrawals(ours, now)
     if policy == "undo" and ours.content and theirs.is_withdrawn():
         policy = "withdraw"
     result = write(ours, theirs.content, policy, now)
@@ -188,9 +196,26 @@ def _taken_back(cell: Cell, withdrawals: set[bytes]) -> Cell:
     return Cell(cell.puts, cell.removals, cell.past | (cell.withdrawals() & withdrawals))
 
 
+def _without_copied_withdrawals(cell: Cell, now: Occasion) -> Cell:
+    """Their sender has reverted them. A row that they took stays out, as after a revert of its import."""
+    copied = {name for name in cell.withdrawals() if cell.is_copied(name, now.name)}
+    for name in copied & cell.in_force.keys() - cell.bare_withdrawals():
+        cell = _with_removal(
+            cell, now.name(name, [now.salt]), Removal(cell.removals[name].content, now.time), now
+        )
+    return _taken_back(cell, copied)
+
+
+def _with_removal(
+    cell: Cell, name: bytes, removal: Removal, now: Occasion, over: Collection[bytes] = ()
+) -> Cell:
+    past = cell.past.union(over, [now.name(name)] if now.is_copied else ())
+    return Cell(cell.puts, {**cell.removals, name: removal}, past)
+
+
 def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> Cell | Refusal:
     if policy == "withdraw" and not cell.content:
-        return Cell(cell.puts, {**cell.removals, now.salt: Removal(now.salt, now.time, True)}, cell.past)
+        return _with_removal(cell, now.salt, Removal(now.salt, now.time, True), now)
     if are_equal(other := cell.content, content):
         return cell
     if_other, if_removed, if_withdrawn = _WRITES[policy]
@@ -211,7 +236,7 @@ def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> C
 
 def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
     both = ours | theirs
-    if not (objection := _objection(ours, theirs, both)):
+    if not (objection := _objection(ours, theirs, both, now.name)):
         return both
     if policy == "merge":
         return objection
@@ -223,7 +248,7 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
     return both
 
 
-def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
+def _objection(ours: Cell, theirs: Cell, both: Cell, name: Namer) -> Refusal | None:
     if _returning(ours, theirs, both):
         return "returns"
     if len(both.standing) > 1:
@@ -232,7 +257,9 @@ def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
         return "revives"
     if ours.content and theirs.content and not both.content:
         return "vanishes"
-    if both.in_force and (_loses_late_work(ours, theirs, both) or _loses_late_work(theirs, ours, both)):
+    if both.in_force and (
+        _loses_late_work(ours, theirs, both, name) or _loses_late_work(theirs, ours, both, name)
+    ):
         return "late"
     return None
 
@@ -256,7 +283,7 @@ def _returning(ours: Cell, theirs: Cell, both: Cell) -> list[bytes]:
     ]
 
 
-def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
+def _loses_late_work(side: Cell, other: Cell, both: Cell, namer: Namer) -> bool:
     """Whether an earlier removal takes what a side wrote without knowing of it, and had not left that out before.
 
     A superseded put counts while its content stands: a late write can have the name of one that was since made anew.
@@ -271,6 +298,9 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
                 if are_equal(side.puts[each].content, side.content)
             }
             if late and not (late <= other.puts.keys() and _late(other, name, removal)):
+                return True
+            unknown = set(_late(side, name, Removal(removal.content, 0))) - other.puts.keys()
+            if any(not both.has_superseded(each) for each in unknown) and both.is_copied(name, namer):
                 return True
     return False
 
@@ -303,8 +333,7 @@ def _put(cell: Cell, content: bytes, time: int, now: Occasion, is_plain: bool) -
 def _remove(cell: Cell, content: bytes, now: Occasion, withdraws: bool = False) -> Cell:
     """Whatever takes the row of an id that was withdrawn and restored withdraws it again."""
     removal = Removal(content, now.time, withdraws or bool(cell.withdrawals()))
-    removals = {**cell.removals, now.name(content, [now.salt]): removal}
-    return Cell(cell.puts, removals, cell.past.union(cell.standing[content]))
+    return _with_removal(cell, now.name(content, [now.salt]), removal, now, cell.standing[content])
 
 
 def supersedes(ours: Cell, theirs: Cell, result: Cell) -> bool:

@@ -69,10 +69,11 @@ def rule(
     is_merged: Mask,
     is_linked: bool = False,
     is_untyped: bool = False,
+    is_copied: bool = False,
 ) -> Rulings:
     """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
     outcomes, encoded = np.zeros(len(is_merged), np.int64), np.empty(len(is_merged), object)
-    now = Occasion(NOW, os.urandom(NAME_BYTES), is_untyped=is_untyped)
+    now = Occasion(NOW, os.urandom(NAME_BYTES), is_untyped=is_untyped, is_copied=is_copied)
     for merges, at in grouped(is_merged.astype(np.int64)):
         work = partial(_rule_one, "merge" if merges else policy, now, is_linked)
         outcomes[at], encoded[at] = for_each(work, ours, theirs, at, len(is_merged))

@@ -45,8 +45,11 @@ from hedgerow.util.tasks import map_limited
 _SEGMENTS_AT_ONCE = 4
 
 
-async def remove(attempt: Attempt, branch: str, intake: Intake, withdraws: bool = True) -> Commit:
+async def remove(
+    attempt: Attempt, branch: str, intake: Intake, withdraws: bool = True, is_copied: bool = False
+) -> Commit:
     draft = await Draft.begin(attempt, branch)
+    draft.is_copied = is_copied
     ids = intake.table["id"]
     for start in range(0, len(ids), MAX_ROWS):
         claims = intake.claims.take(slice(start, start + MAX_ROWS))
@@ -66,12 +69,14 @@ async def detach(
     names: Sequence[str] | None,
     intake: Intake | None,
     payloads: Mapping[str, bytes | None] | None = None,
+    is_copied: bool = False,
 ) -> Commit:
     """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show.
 
     With `payloads`, an id loses only those of the payload that has this name.
     """
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    draft.is_copied = is_copied
     if not (known := draft.target.keys_by_producer().get(producer)):
         raise NotFound(f"no sample has a key of the producer {producer!r}")
     for key in set(names or ()) - set(known):

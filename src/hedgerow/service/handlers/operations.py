@@ -146,7 +146,7 @@ async def remove(engine: Engine, permit: Permit, request: messages.Remove, data:
         engine,
         intent_of(permit, request, intake.digest),
         [request.branch],
-        lambda attempt: undo.remove(attempt, request.branch, intake, request.withdraws),
+        lambda attempt: undo.remove(attempt, request.branch, intake, request.withdraws, request.is_copied),
     )
 
 
@@ -160,7 +160,7 @@ async def detach(engine: Engine, permit: Permit, request: messages.Detach, data:
         intent_of(permit, request, intake.digest),
         [request.branch],
         lambda attempt: undo.detach(
-            attempt, request.branch, request.producer, request.keys, ids, request.payloads
+            attempt, request.branch, request.producer, request.keys, ids, request.payloads, request.is_copied
         ),
     )
 

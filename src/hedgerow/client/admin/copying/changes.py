@@ -67,6 +67,8 @@ class Base(NamedTuple):
     """The other ids that the twin has removed."""
     replaced: dict[str, Ids]
     """Of the dropped samples: the rows (under "") and values that the pin has had, and replaced or detached."""
+    freed: Ids
+    """Those of the removed whose withdrawals the sender had, and has reverted."""
 
     @classmethod
     def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":
@@ -90,7 +92,9 @@ class Base(NamedTuple):
             out -= NONE if column else withdrawn(ours, out & returning)
             dropped |= out - kept_out(ours, pin, out, column)
         replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
-        return cls(theirs, changes, dropped, there - dropped, replaced)
+        shared = (there & here) - dropped
+        freed = known(pin, withdrawn(ours, shared - withdrawn(pin, shared, or_restored=True)))
+        return cls(theirs, changes, dropped, there - dropped, replaced, freed)
 
 
 def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:

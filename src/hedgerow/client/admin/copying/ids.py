@@ -84,8 +84,8 @@ def removed(snapshot: Snapshot, or_revised: bool = False) -> Ids:
     return Ids.of(pages)
 
 
-def withdrawn(snapshot: Snapshot, ids: Ids) -> Ids:
-    return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True), ids))
+def withdrawn(snapshot: Snapshot, ids: Ids, or_restored: bool = False) -> Ids:
+    return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, with_shown=or_restored), ids))
 
 
 def revised(snapshot: Snapshot, ids: Ids, column: str = "") -> Ids:

@@ -117,6 +117,9 @@ class LaterCopy:
         ):
             self._work.detach_named(column, named)
         self._work.remove(kept_out(self._pin, head, changed), withdraws=False)
+        freed = _union(base.freed for base in self._bases)
+        unseen = _union((base.removed & freed) - base.freed for base in self._bases)
+        self._work.remove(withdrawn(head, known(head, freed - unseen)), withdraws=False)
 
     def _take_away(self, writer: Writer) -> None:
         """A row that only a revert took is not withdrawn, so that the corrected job can import it again."""

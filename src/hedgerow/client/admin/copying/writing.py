@@ -59,12 +59,14 @@ class Writer:
 
     def remove(self, ids: Ids, withdraws: bool) -> None:
         for part in ids.parts():
-            self._send(messages.Remove, self.branch.name, data=part, withdraws=withdraws)
+            self._send(messages.Remove, self.branch.name, data=part, withdraws=withdraws, is_copied=True)
 
     def detach(self, column: str, ids: Ids | None) -> None:
         producer, key = producer_and_key(column)
         for part in [pa.table({"id": pa.array([], pa.string())})] if ids is None else ids.parts():
-            self._send(messages.Detach, self.branch.name, producer, [key], ids is None, data=part)
+            self._send(
+                messages.Detach, self.branch.name, producer, [key], ids is None, data=part, is_copied=True
+            )
 
     def detach_shown(self, column: str, ids: Ids) -> None:
         """It spares the values of their earlier payloads."""
@@ -79,7 +81,9 @@ class Writer:
         left = list(zip(named["id"].to_pylist(), named["payload"].to_pylist(), strict=True))
         while some := dict(left):
             ids = pa.table({"id": list(some)})
-            self._send(messages.Detach, self.branch.name, producer, [key], False, some, data=ids)
+            self._send(
+                messages.Detach, self.branch.name, producer, [key], False, some, data=ids, is_copied=True
+            )
             left = [(id, payload) for id, payload in left if some[id] != payload]
 
     def detach_hidden(self, producer: str, key: str, ids: Ids) -> None:

@@ -1,0 +1,13 @@
+# A copied removal takes a row that was restored after it
+
+**Found by** the models that listed the known bugs of 0.7.0, as D4. The manual had made a rule of it.
+
+**It showed** as a merge that took a row or value with only `removed` to tell of it. The sender had removed it, and the receiver had then restored it, or changed it and changed it back. One store gives a `Conflict`.
+
+**Cause.** A time is a place in one log, so a copied removal dated from its arrival, after all work of the receiver.
+
+**Fix.** A copied removal is marked, and conflicts with any live put of its content that its side does not know. That refuses needlessly where the removal really came later, which no store can tell. An earlier time would not do, since the time also finds the commit that made the removal. So the mark is one more name in the cell's past, which 0.7.0 carries along and ignores. A copied detach now stores a cell for each value, where it stored a link.
+
+An equal rerun is the very put that the sender removed, so it still goes, and is counted. One store would refuse it if it came later. Removals that 0.7.0 copied have no mark.
+
+**Test.** `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`, and the one after it.
