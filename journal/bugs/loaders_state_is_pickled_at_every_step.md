@@ -6,6 +6,6 @@ The manual says that a wrapper which holds rows back needs a state. `Ledger._fet
 
 [The script](scripts/loaders_state_is_pickled_at_every_step.py) shows it.
 
-**Fix.** Large arrays and tensors are hashed, and pickled only if they have changed. Sharing them unseen would miss a change in place. No step can be left out, since a program may save at any.
+**Fix.** Large arrays and tensors are hashed, and pickled only if they have changed. The script's step now takes 0.035 s. Sharing them unseen would miss a change in place. No step can be left out, since a program may save at any.
 
 **Test.** `tests/pytorch/test_states_across_epochs.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** libsndfile opens the recording by its path, and parses on after a failed read. Here it took 16 bits for 8.
 
-**Fix.** None yet.
+**Fix.** `errno` is cleared before each open, seek and read, and a fault in it afterwards stops the import. It rests on a private name of `soundfile`. Reading through Python worked too, but a part of MP3 took 12 ms of CPU for 4.1, and now takes 4.3.
 
-**Test.** `scripts/read_error_gives_a_part_wrong_audio.py`.
+**Test.** `tests/corpus/test_failed_reads_of_a_part.py`, and `scripts/read_error_gives_a_part_wrong_audio.py`.

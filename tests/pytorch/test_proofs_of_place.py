@@ -392,3 +392,16 @@ def test_a_limited_epoch_ends_under_a_sampler_that_uses_its_state_late(pin, path
         5,
         limit_train_batches=5,
     )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="by its counts it joins three items")
+def test_a_seek_past_the_rows_of_a_steady_buffer_without_ids_is_refused(pin, path):
+    def by_threes(items):
+        items = decoding(items)
+        while block := list(islice(items, 3)):
+            yield from block
+
+    def at(done):
+        return lambda *_: DataLoader(Through(by_threes, moved(pin, 0, done, batch_size=1)), 2)
+
+    assert_refused(at(0), at(6), path, 2, "held rows back")

@@ -85,7 +85,7 @@ def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin
 
 def test_another_loader_starts_afresh(pin, path):
     fit(lambda *_: Spanning(pin), path, "end")
-    assert fit(lambda *_: Sized(pin), path) == [(1, [1]), (1, [2]), (1, [3])]
+    assert fit(lambda *_: Restarting(pin), path) == [(1, [1]), (1, [2]), (1, [3])]
 
 
 @pytest.mark.parametrize("stop", [1, 3, "end", 6])
@@ -139,3 +139,12 @@ def test_nor_does_one_that_is_resumed_by_seek(pin, path):
         return [moved(pin, epoch, steps, max_duration=2), moved(pin, epoch, steps % 6, max_duration=3)]
 
     assert_resumes(make, path, 7)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the old pass cannot be replayed by another loader"
+)
+def test_a_state_that_spans_epochs_outlives_a_change_of_workers(pin, path):
+    fit(lambda *_: Spanning(pin), path, "end")
+    (loader := Spanning(pin)).num_workers = 2
+    assert fit(lambda *_: loader, path)[0] == (1, [4])

@@ -197,9 +197,15 @@ def opened(source: str | bytes) -> tuple[Any, Shape | None]:
     """The file, if libsndfile opens it, and its shape, if that is known without decoding. Raises OSError."""
     import soundfile  # loads libsndfile, which most imports never need
 
+    from hedgerow.corpus.sound_files import CheckedFile
+
     size, seconds, _ = _count(source)
     try:
-        file = soundfile.SoundFile(io.BytesIO(source) if isinstance(source, bytes) else os.fsencode(source))
+        file = (
+            soundfile.SoundFile(io.BytesIO(source))
+            if isinstance(source, bytes)
+            else CheckedFile(os.fsencode(source))
+        )
         frames = round(seconds * file.samplerate)
         if file.subtype.startswith("MPEG"):
             if frames > file.frames:
