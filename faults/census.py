@@ -43,15 +43,16 @@ class Census:
     def short(self) -> set[str]:
         return (self.held.keys() | self.noted_lost) - self.readable | self.at_risk()
 
-    def at_risk(self, failures: int | None = None, damaged: Collection[int] = ()) -> set[str]:
-        """The objects that some minority, or so many zones, would take along. The `damaged` zones are among them."""
-        if (more := (self._minority if failures is None else failures) - len(damaged)) < 0:
-            return set()
+    def at_risk(self, failures: int | None = None, damaged: Mapping[str, Collection[int]] = {}) -> set[str]:
+        """The objects that some minority, or so many zones, would take along. One's `damaged` zones are among them."""
 
         def worst_losses(name: str) -> Iterator[tuple[int, ...]]:
+            hit = damaged.get(name, ())
+            if (more := (self._minority if failures is None else failures) - len(hit)) < 0:
+                return iter(())
             holders = {zone for zone, _ in self.held[name]}
-            others = holders.difference(damaged)
-            losses = ((*damaged, *it) for it in itertools.combinations(others, min(more, len(others))))
+            others = holders.difference(hit)
+            losses = ((*hit, *it) for it in itertools.combinations(others, min(more, len(others))))
             kinds = {(it.k, it.number if it.k > 1 else zone) for zone, it in self.held[name]}
             are_alike = len(self.held[name]) == len(holders) == len(kinds) and len(dict(kinds)) == 1
             return itertools.islice(losses, 1 if are_alike else None)

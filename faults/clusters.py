@@ -43,6 +43,8 @@ class Cluster(ABC):
         self.zones = zones or (5 if size == 5 else 3)
         self.declared = {node: 1 + (node - 1) % self.zones for node in self.nodes if self.zones < size}
         """Each node's zone, if some share one."""
+        self.damaged: dict[str, set[int]] = {}
+        """By object, the zones in which a fault has hit its bytes. `status` may not know before a `check`."""
 
     @property
     def minority(self) -> int:

@@ -54,12 +54,20 @@ def on_disk(data: Path) -> Iterator[Fragment]:
     """The node may be running."""
     for epoch in data.glob("objects/" + 8 * "[0-9a-f]"):
         for path in (Path(parent, name) for parent, _, names in os.walk(epoch) for name in names):
-            with contextlib.suppress(FileNotFoundError):
-                if path.name == "log":
-                    yield from _records(path)
-                elif named := FILE.fullmatch(path.name):
-                    k, number = bytes.fromhex(named[2]) if named[2] else WHOLE
-                    yield Fragment(named[1], k, number, path, 0, path.read_bytes())
+            yield from in_file(path)
+
+
+def in_file(path: Path) -> Iterator[Fragment]:
+    with contextlib.suppress(FileNotFoundError):
+        if path.name == "log":
+            yield from _records(path)
+        elif named := FILE.fullmatch(path.name):
+            k, number = bytes.fromhex(named[2]) if named[2] else WHOLE
+            yield Fragment(named[1], k, number, path, 0, path.read_bytes())
+
+
+def sound_names(path: Path) -> set[str]:
+    return {it.name for it in in_file(path) if it.is_sound()}
 
 
 def _records(log: Path) -> Iterator[Fragment]:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 
-from faults import clocks, files, revisions
+from faults import clocks, files, fragments, revisions
 from faults.clusters import DISK_BYTES, FIRST_PORT, LAST_PORT, Cluster, IsolatedCluster
 from faults.network import CLIENTS, address
 
@@ -166,8 +166,15 @@ def swap_disk(
 @contextmanager
 def damage(cluster: Cluster, node: int, rng: random.Random, part: str, harm: files.Harm) -> Iterator[None]:
     """Harms files under a running node, or under a stopped one."""
+
+    def noted(path: Path, rng: random.Random) -> None:
+        before = fragments.sound_names(path)
+        harm(path, rng)
+        for name in before - fragments.sound_names(path):
+            cluster.damaged.setdefault(name, set()).add(cluster.zone(node))
+
     with kill(cluster, node, rng) if rng.random() < 0.4 else contextlib.nullcontext():
-        files.damage(cluster.data(node) / part, harm, rng)
+        files.damage(cluster.data(node) / part, noted if part == "objects" else harm, rng)
         yield
 
 

@@ -50,6 +50,11 @@ def inquire(target: Target, folder: Path) -> list[str]:
         send([Request("result", request.ref, about=request.op_id or "") for request in operations])
         denied = {call.request for call in calls if call.is_denied}
         send(some([request for request in operations if request not in denied], REPLAYS))
+        for request in operations:
+            # It lands if its branch has the commit by now. A reused name may be another branch's.
+            if request in denied and "#" not in request.ref:
+                client.insist(request)
+                client.insist(Request("result", request.ref, about=request.op_id or ""))
 
         names = set(client.insist(Request("names", run)).names)
         lives = {r.ref.partition("#")[0]: r for r in operations if r.kind in ("create", "pin")}

@@ -5,11 +5,13 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from faults.nemesis import RESTART, Episode, Fault
 from faults.record import Call
-from faults.upheavals import CHANGES, EVERY_KIND
+from faults.upheavals import CALM, CHANGES, EVERY_KIND
 
 RECOVERY_S = 10.0
 """The manual's wait once all the holders of a share of the index have failed. A fault counts for this much longer."""
-AMID = "several faults in an upheaval"
+AMID = "three nodes hit in an upheaval"
+FEW = "several faults in an upheaval"
+HOLDERS = 3
 P99_LIMIT_S = 1.0
 
 
@@ -35,13 +37,14 @@ def sorted_gaps(
             yield RESTART, start, end
         elif len(faults) > 1:
             cuts = sorted(fault.start for fault in faults if fault.start > start)
-            yield from ((AMID, *span) for span in zip([start, *cuts], [*cuts, end], strict=True))
+            kind = AMID if len({fault.node for fault in faults}) >= HOLDERS else FEW
+            yield from ((kind, *span) for span in zip([start, *cuts], [*cuts, end], strict=True))
         else:
             yield "", start, end
 
 
 def merge_p99(episodes: Sequence[Episode], calls: Iterable[Call]) -> list[float]:
-    """Of the cycles' merges during changes of machines, with no fault near. It is empty if there were none."""
+    """Of the cycles' merges during changes of machines, with no fault near. A calm change must have some."""
     changes = [fault for episode in episodes for fault in episode.faults if fault.kind in CHANGES]
     seconds = sorted(
         call.end - call.start
@@ -50,4 +53,6 @@ def merge_p99(episodes: Sequence[Episode], calls: Iterable[Call]) -> list[float]
         and any(change.start < call.start < change.lifted for change in changes)
         and not _faults_in(episodes, call.start, call.end)
     )
+    if not seconds and any(episode.name == CALM for episode in episodes):
+        return [math.inf]
     return seconds[math.ceil(0.99 * len(seconds)) - 1 :][:1]

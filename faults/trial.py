@@ -25,8 +25,6 @@ GAP_LIMIT_S = 3.0
 WARM_UP_S = 3.0
 BETWEEN_LOOKS_S = 2.0
 SEVERAL = "several at once or in a row"
-UNSEEN = ("flip objects", "truncate objects", "delete objects")
-"""Damage that `status` may not know of before a `check`. Its node counts as one of the failures."""
 
 
 class Summary(msgspec.Struct):
@@ -67,6 +65,10 @@ class Summary(msgspec.Struct):
             lines.append(f"{kind:32}{self.faults.get(kind, ''):>6}{timing}")
         lines.append(f"{sum(self.faults.values())} faults, aimed at {self.aims}; {self.calls} calls")
         lines += [f"merge p99 while machines changed, with no fault: {it:.2f} s" for it in self.merge_p99s]
+        if not self.merge_p99s and self.faults.keys() & upheavals.CHANGES:
+            lines.append(
+                f"merge p99 NOT JUDGED, since faults were always near: use --only '{upheavals.CALM}'"
+            )
         lines.append(f"{len(self.failures)} failures; too slow: {self.slow()}")
         lines += [f"{len(self.holds)} holds of the journal's loop", *(f"  {hold}" for hold in self.holds)]
         return "\n".join(lines + self.censuses)
@@ -110,20 +112,17 @@ def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> 
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
 
-def _unprotected(
-    cluster: Cluster, episodes: list[Episode], has_stalled: bool
-) -> tuple[Census, Census, set[str]]:
+def _unprotected(cluster: Cluster, has_stalled: bool) -> tuple[Census, Census, set[str]]:
     """What would not survive the failures that `status` allows, in two looks, since one may catch a put half way."""
 
     def allowed() -> int:
         spare: int | None = cluster.target.status()["spare_failures"] if has_stalled else cluster.minority
         return -1 if spare is None else spare
 
-    damaged = {cluster.zone(it.node) for each in episodes for it in each.faults if it.kind in UNSEEN}
-    at_risk = (earlier := Census(cluster.disks())).at_risk(allowed(), damaged)
+    at_risk = (earlier := Census(cluster.disks())).at_risk(allowed(), cluster.damaged)
     time.sleep(BETWEEN_LOOKS_S * bool(at_risk))
     failures, census = allowed(), Census(cluster.disks())
-    return earlier, census, at_risk & census.at_risk(failures, damaged)
+    return earlier, census, at_risk & census.at_risk(failures, cluster.damaged)
 
 
 def _identify(
@@ -189,7 +188,7 @@ def run(
             timeline = {"unix_minus_monotonic": time.time() - time.monotonic(), "episodes": nemesis.episodes}
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
     # The inquest's `check` has them repaired.
-    earlier, unchecked, at_risk = _unprotected(cluster, nemesis.episodes, bool(stalls))
+    earlier, unchecked, at_risk = _unprotected(cluster, bool(stalls))
     short = _identify(cluster, earlier, unchecked, nemesis.spoilt, folder / "short-after-the-load.txt")
     verdict = loads.judge(cluster.members())
     earlier, census = _settled(cluster)

@@ -29,7 +29,10 @@ KINDS = (ADD, RETIRE, REPLACE, LOSS_IN_MOVE, LOSS_IN_REPAIR, LOSS_IN_COLLECTION,
 REBUILD = "rebuild for the dead"
 """It must be asked for, since its setting would change every other kind."""
 SOON_DEAD = "dead_after_minutes = 0.25\n"
-EVERY_KIND = (*KINDS, REBUILD)
+CALM = "change with no fault"
+ANY_HARM = "any harm"
+"""It adds lasting damage and mix-ups to a change. This and `CALM` are asked for, so seeds keep their draws."""
+EVERY_KIND = (*KINDS, REBUILD, CALM)
 LEAST_NODES = 3
 SPOILT_OBJECTS = 150
 LIKELIER = ("kill", "pause", "cut from peers", "empty disk", "old disk")
@@ -44,7 +47,11 @@ class Upheavals(Nemesis):
         super().__init__(cluster, loads.plan, loads.merges_go_on)
         self._read_back = loads.read_back
         passing = [kind for kind in self._injections if kind not in {*injections.LASTING, *mix_ups.MIX_UPS}]
-        self._kinds = [kind for kind in only if kind in passing] or [*passing, *2 * LIKELIER]
+        asked = [
+            kind for kind in (self._injections if ANY_HARM in only else only) if kind in self._injections
+        ]
+        self._kinds = asked or [*passing, *2 * LIKELIER]
+        self._restart_odds = 1.0 if RESTART in only else 0.2
         self._upheavals = [kind for kind in only if kind in EVERY_KIND] or KINDS
 
     def _strike(self, episode: Episode) -> None:
@@ -64,8 +71,20 @@ class Upheavals(Nemesis):
             LOSS_IN_COLLECTION: self._lose_in_collection,
             SPOIL: self._spoil,
             REBUILD: self._rebuild,
+            CALM: partial(resizes[possible], trouble=lambda *_: None),
         }
         strikes[episode.name](episode)
+        self._end_lasting_harm(episode)
+
+    def _end_lasting_harm(self, episode: Episode) -> None:
+        """The change has ended in spite of it. Those machines now get the right time, and new disks."""
+        cluster = self._cluster
+        lasting = [it for it in episode.faults if it.kind in injections.LASTING and it.node in cluster.nodes]
+        for node in {it.node for it in episode.faults if it.kind == "wrong clock"}:
+            cluster.set_clock(node, 0)
+        if lasting:
+            cluster.wait_until_whole()
+            self._lose(episode, sorted({it.node for it in lasting}), "any")
 
     def _least_nodes(self) -> int:
         return self._cluster.zones if self._cluster.declared else LEAST_NODES
@@ -196,8 +215,11 @@ class Upheavals(Nemesis):
 
     def _harass(self, episode: Episode, victims: list[int]) -> None:
         aim = self._await_move() if self._rng.random() < 0.7 else "any"
-        if self._rng.random() < 0.2 and all(fault.kind != "lost disk" for fault in episode.faults):
+        if self._rng.random() < self._restart_odds and all(
+            fault.kind != "lost disk" for fault in episode.faults
+        ):
             self._restart_all(episode, RESTART)  # A cold start would rightly wait for a dead member.
+        self._fragile = victims
         series = [self._draw(node, 4) for node in victims]
         for first, *_ in series:
             first.aim = aim

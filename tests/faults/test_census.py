@@ -71,11 +71,12 @@ def test_a_spoilt_fragment_does_not_count(tmp_path, size, seed):
     assert census(tmp_path).at_risk() == {victim.name}
 
 
-def test_unseen_damage_excuses_only_its_own_node(tmp_path):
+def test_unseen_damage_excuses_only_its_own_object_and_node(tmp_path):
     put(tmp_path, CODED)
     shutil.rmtree(tmp_path / "1")
-    assert not census(tmp_path).at_risk(damaged=[1]) and not census(tmp_path).at_risk(failures=1)
-    assert census(tmp_path).at_risk(damaged=[0])
+    [name] = (found := census(tmp_path)).held
+    assert not found.at_risk(damaged={name: [1]}) and not found.at_risk(failures=1)
+    assert found.at_risk(damaged={name: [0]}) and found.at_risk(damaged={"another": [1]})
 
 
 def test_a_machine_without_its_share_is_found(tmp_path, monkeypatch):

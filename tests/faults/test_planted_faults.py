@@ -257,6 +257,23 @@ def test_a_denied_revert_that_has_a_result_is_caught(tmp_path):
     assert broken(check(calls)) == {2}
 
 
+@pytest.mark.parametrize("is_merged", [True, False], ids=["merged since", "never had"])
+def test_a_denied_revert_is_sent_again_and_judged_anew(tmp_path, is_merged):
+    play(tmp_path, {step: SCRIPT[step] for step in ("trunk", "branch", "import")})
+    revert = Request("revert", TRUNK, record.load(tmp_path / "record")[-1].reply.id)
+    play(
+        tmp_path,
+        {"revert": revert} | ({"merge": Request("merge", TRUNK, WORK)} if is_merged else {}),
+        "later",
+    )
+    assert verdict(tmp_path).violations == []
+    calls = record.load(tmp_path / "record")
+    first, again = (call for call in calls if call.request.kind == "revert")
+    assert first.is_denied and again.is_denied != is_merged
+    again.reply = first.reply
+    assert bool(check(calls)) == is_merged
+
+
 def test_a_stall_counts_whenever_it_falls():
     episodes = [Episode(start=0, end=10), Episode(start=15, end=25)]
     assert _longest_gaps(episodes, [(11, 14), (26, 30)]) == [3, 4]
