@@ -21,6 +21,7 @@ from faults.network import CLIENTS, address
 
 Injection = Callable[..., AbstractContextManager[None]]
 FLIP_EVERY_S = 0.02
+SIGNAL_S = 0.01
 STUTTER_RUN_S, STUTTER_PAUSE_S = 0.03, (0.05, 0.5)
 LOSS_PERCENT = (5, 20, 40)
 CLOCK_ERRORS_S = (5, 600, 86400)
@@ -168,8 +169,12 @@ def damage(cluster: Cluster, node: int, rng: random.Random, part: str, harm: fil
     """Harms files under a running node, or under a stopped one."""
 
     def noted(path: Path, rng: random.Random) -> None:
-        before = fragments.sound_names(path)
-        harm(path, rng)
+        with contextlib.ExitStack() as still:
+            if path.name == "log":  # A record that came meanwhile would be hit, and not noted.
+                still.enter_context(pause(cluster, node, rng))
+                time.sleep(SIGNAL_S)
+            before = fragments.sound_names(path)
+            harm(path, rng)
         for name in before - fragments.sound_names(path):
             cluster.damaged.setdefault(name, set()).add(cluster.zone(node))
 

@@ -1,4 +1,4 @@
-"""Says whose an object is, by the store's own records. It explains a verdict, and never excuses one."""
+"""Says whose an object is, by the store's own records. A rebuild is owed only to what was published."""
 
 import asyncio
 from collections.abc import Collection
