@@ -21,10 +21,10 @@ class Woken(Exception):
 class Members:
     """The caller is on the machine `a`."""
 
-    def __init__(self, monkeypatch, names="abc"):
+    def __init__(self, monkeypatch, names="abc", down=""):
         self.monotonic = {"a": 10.0, "b": 500.0, "c": 9000.0, "d": 70.0, "e": 800.0}
         self.wall = dict.fromkeys(self.monotonic, 1e9)
-        self.down, self.ran, self.polls = "", [], 0
+        self.down, self.ran, self.polls = down, [], 0
         voters = [SimpleNamespace(id=it, name=it) for it in names]
         self.live = SimpleNamespace(voters=lambda: voters, me=SimpleNamespace(id="a", name="a"))
         clocks = SimpleNamespace(
@@ -91,6 +91,16 @@ def test_a_pause_or_another_machines_clock_is_no_suspension(monkeypatch, names, 
     members = Members(monkeypatch)
     members.advance(names, wall, monotonic)
     assert (members.send(), members.ran) == (b"done", [b"write"])
+
+
+@pytest.mark.parametrize("names", ["abc", "acb"])
+def test_a_member_whose_clock_was_never_read_outvotes_no_other(monkeypatch, names):
+    members = Members(monkeypatch, names, down="c")
+    members.down = ""
+    members.advance("bc", 25, 25)
+    with pytest.raises(Woken):
+        members.send()
+    assert not members.ran
 
 
 def test_a_prompt_call_costs_no_other_and_a_slow_one_runs_once(monkeypatch):

@@ -121,17 +121,23 @@ class Vigil:
         await asyncio.shield(self._polling)
 
     async def _poll(self) -> None:
-        """A few members may have slept too, or have had their clocks set."""
-        asking = [spawn(self._read(node)) for node in self._peers.live.voters()]
-        leaps: list[bool] = []
-        for answer in asyncio.as_completed(asking):
-            if reading := await answer:
-                leaps.append(self._has_leapt(reading))
-            if leaps.count(False) >= majority(asking):
+        """A few members may have slept too, or have had their clocks set. One that was never read proves nothing."""
+        voters = self._peers.live.voters()
+        asking = {spawn(self._read(node)): node.id for node in voters}
+        known = {node.id for node in voters if node.id in self._leads}
+        leaps: dict[str, bool] = {}
+        waiting = set(asking)
+        while waiting:
+            done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+            leaps |= {it.id: self._has_leapt(it) for task in done if (it := task.result())}
+            calm = {id for id, has_leapt in leaps.items() if not has_leapt}
+            if any(leaps.values()) or any(asking[task] in known for task in waiting):
+                calm &= known
+            if len(calm) >= majority(voters):
                 for task in asking:
                     task.add_done_callback(self._keep)
                 return
-        if any(leaps):
+        if any(leaps.values()):
             self.has_slept = True
             self._on_waking()
             raise Declined("this machine's clocks have stood still")
