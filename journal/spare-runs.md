@@ -24,4 +24,4 @@ With three holders of seven machines killed, `benchmarks/index_shares.py` paused
 
 **Cost.** Up to 2 GiB on each voter, which it gives back if its disk gets short, and a call every 3 s. It copies for a tenth of the time at most. Writes and reads do nothing more.
 
-**Left.** The newest 4,000 to 8,000 writes are still read, as are those of over about 1,000 rows, whose time goes by their rows. A share that is lost before an upgraded cluster has made its spares is computed as before. So is one whose files every voter has lost too, which no promise covers. The expected failure that wiped all three of three machines was therefore replaced by a test that wipes three of seven.
+**Left.** The writes of the [last 10 s](bugs/a_restart_reads_every_recent_small_write_again.md) are still read, as are those of over about 1,000 rows, whose time goes by their rows. A share that is lost before an upgraded cluster has made its spares is computed as before. So is one whose files every voter has lost too, which no promise covers. The expected failure that wiped all three of three machines was therefore replaced by a test that wipes three of seven.

@@ -415,3 +415,22 @@ def test_a_file_of_0_5_0_is_not_called_damaged(tmp_path, caplog):
     asyncio.run(main())
     assert not caplog.records
     assert not list(tmp_path.glob("*.run3"))
+
+
+def test_a_node_that_restarts_need_not_read_its_many_small_writes_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("hedgerow.index.shard._OPEN_SECONDS", 0)
+    monkeypatch.setattr(table, "FULL_CLAIMS", 1 << 12)
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 1024)
+
+    async def main():
+        log = ModelLog(0)
+        for _ in range(300):
+            log.append(1)
+        await (shard := Shard(tmp_path, log, is_lasting=True)).reach(300)
+        while jobs := [it for it in shard._jobs.values() if not it.done()]:
+            await asyncio.wait_for(asyncio.gather(*jobs), 120)
+        log.fetched.clear()
+        await Shard(tmp_path, log, is_lasting=True).reach(300)
+        assert len(log.fetched) <= 64
+
+    asyncio.run(main())

@@ -44,6 +44,8 @@ _SLOW_SECONDS = 0.5
 _LOST_RETRY_SECONDS = 5
 _SPARE_SECONDS = 15
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
+_OPEN_SECONDS, _FEW_SEGMENTS = 10, 64
+"""A table of many small writes is saved this soon. After a restart, each unsaved one costs a read."""
 _REST = 1
 """A node rests this many times as long as a merge took, since objects and the journal need the same disk."""
 
@@ -91,6 +93,7 @@ class Shard(Index):
         self._workshop = Workshop(folder, is_lasting)
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
+        self._open_until = math.inf
         self._prepared_after = 0
         """The first segment of the last table whose successor has been prepared."""
         self._runs: dict[Path, Run] = {}
@@ -324,10 +327,15 @@ class Shard(Index):
             self._prepared_after = filling.first
             room = table.room_in(before.size() + filling.room_left().claims)
             spawn(asyncio.to_thread(table.prepare, room))
+        filling.is_sealed |= self._is_overdue(filling)
         is_closed = filling.is_full or filling.last == before.limit
         if is_closed or self._cover is not before or filling is not before.open_table:
             self._arrange(filling)
         return len(arrivals)
+
+    def _is_overdue(self, filling: Memtable) -> bool:
+        has_small_writes = filling.last - filling.first >= _FEW_SEGMENTS and filling.size < table.FULL_CLAIMS
+        return has_small_writes and asyncio.get_running_loop().time() >= self._open_until
 
     def _arrivals(
         self, filling: Memtable, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
@@ -372,6 +380,7 @@ class Shard(Index):
     async def _new_table(self, first: int, slots: Slots) -> Memtable:
         if not self._is_lasting:
             return Memtable(first, slots)
+        self._open_until = asyncio.get_running_loop().time() + _OPEN_SECONDS
         return await asyncio.to_thread(Memtable, first, slots, table.room_in(self._cover.size()))
 
     def _due_to_save(self) -> Memtable | None:

@@ -1,0 +1,11 @@
+# A restart reads every recent small write again
+
+**Found by** a fault run on fifteen nodes, with seed 811.
+
+**It showed** as two stops of merges, of 31 s and 27.5 s, after all nodes were restarted during an `add`. That run's logs are gone. With `--only add --only 'restart all'` the same pair came twice: 30 s and 8.3 s after about 500 writes, and 32 s and 13.7 s after 1,340.
+
+**Cause.** The first stop is a hundred processes starting on twelve cores, and a cold start's wait for every member. In the second, every holder of the index read the log again from its first segment, with a read of each write's object. A table was saved only at 4,096 writes or four million claims, which a light load takes minutes to reach.
+
+**Fix.** A node saves a table of over 64 writes and under a million claims once it is 10 s old. A busy or an idle store saves as before. In between there are more small runs to merge, whose cost was not measured.
+
+**Test.** `test_a_node_that_restarts_need_not_read_its_many_small_writes_again`, and [the runs](../faults-while-machines-change.md#the-runs-of-080).
