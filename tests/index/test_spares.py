@@ -72,6 +72,18 @@ def test_a_lost_share_is_computed_without_a_read_for_every_write(simulate, write
     simulate(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other machine answers for a lost share")
+def test_writes_go_on_without_the_holders_of_a_share(simulate):
+    async def story(network):
+        network.ward()
+        await fill(network, 40)
+        empty(network, network.map.index[0].holders)
+        await network.work([network.front()], writes=5)
+        assert network.slowest < 3
+
+    simulate(story)
+
+
 def test_spares_outlast_their_holders_but_not_a_merge_or_a_rebuild(simulate):
     def seeds(network, find):
         return {it.seed for name in network.saved for it in find(network.node(name))}

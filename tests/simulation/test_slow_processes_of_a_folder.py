@@ -383,3 +383,13 @@ def test_a_process_with_little_memory_leaves_a_large_errand_to_its_holder():
     decoded = []
     little = (memory, "spare_bytes", lambda: 100), (wire, "decode_request", lambda *it: decoded.append(it))
     simulate(0, story, [(errands, "MOST_BYTES", 0), *little])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other process has room to do its work")
+def test_the_wait_for_a_large_errand_does_not_grow_where_memory_is_short():
+    async def story(world):
+        race = await Race.begin(world, "remove", 1)
+        await race.outcome()
+        assert max(race.waits) <= 4
+
+    simulate(0, story, [(errands, "MOST_BYTES", 0), (memory, "spare_bytes", lambda: 100)])
