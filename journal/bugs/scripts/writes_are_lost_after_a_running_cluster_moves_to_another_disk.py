@@ -1,6 +1,7 @@
 """`mv` takes the folder of a running cluster to another file system. Later writes are gone after a restart.
 
 With --control it is moved within its file system. With --three it has three nodes, and not one.
+With --data only the one node's data folder is moved, and the cluster file is edited before the restart.
 """
 
 import json
@@ -32,7 +33,13 @@ def shows(old: Path, new: Path) -> bool:
     try:
         (main := store.create_branch("main")).import_rows({"id": acknowledged})
         time.sleep(3)
-        print("mv, and down in the new place:", subprocess.call(["mv", old, new]), cluster("down", new))
+        if "--data" in sys.argv:
+            subprocess.run(["mv", old / "node1", new], check=True)
+            file = old / "cluster.toml"
+            file.write_text(file.read_text().replace('data = "node1"', f'data = "{new}"'))
+            new = old
+        else:
+            print("mv, and down in the new place:", subprocess.call(["mv", old, new]), cluster("down", new))
         with suppress(hedgerow.HedgerowError):
             for number in range(10):
                 main.import_rows({"id": [f"later{number}"], "payload": [os.urandom(20_000)]})
