@@ -6,6 +6,6 @@
 
 **Cause.** By reading: its member cannot write, so `objection` counts it as away. But it still reports its room, and `overfilled(drops=False)` asks it for room beside its old fragments. So the failed machine itself blocks the change, though all the others have room.
 
-**Fix.** None yet.
+**Fix.** That second check leaves out the machines that are away, as it always did the silent ones. They must still have room for their share at the end. In the script's story the move then ends, with the disk still full.
 
-**Test.** `scripts/add_is_refused_beside_a_disk_with_no_byte_free.py`.
+**Test.** `test_a_machine_that_has_failed_for_a_full_disk_needs_no_room_while_it_is_away`, and `scripts/add_is_refused_beside_a_disk_with_no_byte_free.py`.

@@ -44,6 +44,13 @@ def test_full_disks_may_be_given_more_machines_but_not_while_old_fragments_would
     assert objection(before, after, conditions(before, Room(450, 550), silent="m4")) is None
 
 
+def test_a_machine_that_has_failed_for_a_full_disk_needs_no_room_while_it_is_away():
+    after = changes.reshaped(before := grown(3), [machine(3), machine(4)])
+    full = {"m2": Condition(holds=True, room=Room(1000, 0))}
+    assert objection(before, after, conditions(before, Room(1000, 1000)) | full) is None
+    assert "on m0, m1, since" in objection(before, after, conditions(before, Room(1000, 200)) | full)
+
+
 @pytest.mark.parametrize(
     ("count", "added", "retired", "silent"), [(5, [5, 6], [], "m3 m4"), (6, [], ["m5"], "m4")]
 )

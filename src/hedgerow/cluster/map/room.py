@@ -28,16 +28,16 @@ class Room(NamedTuple):
 
 
 def overfilled(
-    map: Map, rooms: Mapping[str, Room], intact: Collection[str], *, drops: bool = True
+    map: Map, rooms: Mapping[str, Room], intact: Collection[str], away: Collection[str] = ()
 ) -> list[str]:
     """The names of the machines to which the last layout would give too much. The `intact` have lost no objects.
 
-    While a machine is away the move `drops` next to nothing, so the new fragments must fit beside the old.
+    While a machine is `away` the move drops next to nothing, so the others' new fragments must fit beside the old.
     A change is to blame only where it adds, but there it needs room for what earlier moves have yet to bring.
     """
     *earlier, after = (_shares(it) for it in map.layouts)
     audio = _audio_bytes(earlier, {id: it.stored_bytes for id, it in rooms.items() if id in intact})
-    if not drops:
+    if away:
         earlier, after = [_piled_shares(map.layouts[:-1])], _piled_shares(map.layouts)
 
     def growth(id: str) -> float:
@@ -54,7 +54,7 @@ def overfilled(
             adds([id]) and adds(sharing) and sum(growth(each) for each in sharing) > max(room.spare_bytes, 0)
         )
 
-    return [it.name for it in map.machines if it.id in rooms and overfills(it.id)]
+    return [it.name for it in map.machines if it.id in rooms and it.id not in away and overfills(it.id)]
 
 
 def _audio_bytes(layouts: Sequence[Mapping[str, float]], stored: Mapping[str, int]) -> float:

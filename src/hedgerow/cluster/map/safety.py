@@ -56,7 +56,7 @@ def objection(before: Map, after: Map, conditions: Mapping[str, Condition]) -> s
     away = failed.intersection(after.layout.machines)
     if full := overfilled(after, rooms, intact := rooms.keys() - empty):
         return f"there is no room for the data on {', '.join(full)}. Add machines, or use larger disks"
-    if away and (full := overfilled(after, rooms, intact, drops=False)):
+    if away and (full := overfilled(after, rooms, intact, away)):
         return (
             f"there is no room for the data on {', '.join(full)}, since old fragments stay while a machine is down. "
             f"Start or replace {names(away)} first"
