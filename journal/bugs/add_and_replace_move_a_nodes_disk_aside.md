@@ -6,6 +6,6 @@
 
 **Cause.** `Local.start_new` renames any data folder that lacks the new node's mark, even an empty one, a link or a mount point.
 
-**Fix.** None yet.
+**Fix.** A link or a mount stays. A forerunner's files move into `NAME.replaced-TIME` on that disk, its mark last, and the command says so. Other files are left alone. If the disk refuses, a link is set aside as before, now with a note, and for a mount the command names the cause, and can be run again. The cost: the old files take room on the successor's disk until they are deleted, as a plain folder's do.
 
-**Test.** `scripts/add_and_replace_move_a_nodes_disk_aside.py`.
+**Test.** `tests/cluster/node/test_folders_of_newcomers.py`, and `scripts/add_and_replace_move_a_nodes_disk_aside.py`.

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -19,6 +19,7 @@ import aiohttp
 from hedgerow.cluster.map.entries import entry_ids
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.folder import marked_id
+from hedgerow.cluster.node.forerunner import set_aside
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.protocol import Status, Supervisors
@@ -237,14 +238,14 @@ class Local:
             seeds.rewrite(self.file, {it.id: {} for it in config.load(self.file).nodes if it.id not in ids})
             self._write_description(self.pids())
 
-    def start_new(self, nodes: list[Node]) -> None:
-        """A forerunner's folder is set aside, and not deleted."""
+    def start_new(self, nodes: list[Node], say: Callable[[str], None]) -> None:
         for node in nodes:
             marked = marked_id(node)
             is_starting = not marked and self.is_running(node.name, self.pids().get(node.name))
             if Path(node.data).exists() and marked != node.id and not is_starting:
                 self.stop({name: pid for name, pid in self.pids().items() if name == node.name})
-                Path(node.data).rename(f"{node.data}.replaced-{time.strftime('%Y%m%d-%H%M%S')}")
+                if note := set_aside(Path(node.data)):
+                    say(note)
         self._spawn(nodes)
 
     def await_started(self) -> None:

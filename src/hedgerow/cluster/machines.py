@@ -271,7 +271,7 @@ class Machines:
                     f"Copy {self._local.folder} to {node.host}, keeping its permissions, and run there:"
                 )
                 self._say(f"  hedgerow node {self._local.file} {node.name}")
-        await asyncio.to_thread(self._local.start_new, here)
+        await asyncio.to_thread(self._local.start_new, here, self._say)
 
     async def _finish(self, new: Sequence[Machine] = ()) -> None:
         if not self._waits:
