@@ -7,19 +7,24 @@ No confirmed write was lost, and no answer was wrong. Each run's judge also caug
 | --- | --- | --- | --- | --- | --- |
 | `cdaf0153` | A folder, two runs | Three programs at once | 54 | 9,776 | Pass |
 | `2f8786c4` | A folder | 53,000 refs, some of them parked | 41 | 8,996 | Pass |
-| `cdaf0153` | 3 to 5 | Replacements | 17 | 11,599 | Pass |
-| `cdaf0153` | 1 to 4 | Growth from one | 17 | 10,206 | Pass |
-| `cdaf0153` | 3 to 4 | 53,000 refs | 32 | 14,736 | Pass |
+| `cdaf0153` | 3 to 5 | Replacements | 14 | 11,599 | Pass |
+| `cdaf0153` | 1 to 4 | Growth from one | 15 | 10,206 | Pass |
+| `cdaf0153` | 3 to 4 | 53,000 refs | 28 | 14,736 | Pass |
 | `cdaf0153` | 4 to 6 | Faults of 40 s, with machines called dead after 18 | 8 | 18,225 | Pass |
 | `cdaf0153` | 5 to 7 | Power cuts in moves | 16 | 10,813 | Pass |
 | `2f8786c4` | 3 to 7 | Clocks, damage and founders | 20 | 21,833 | Pass |
 | `cdaf0153` | 3, then 9 to 11 | All three founders put back | 15 | 9,231 | Pass |
 | `9683d750` | 15 | Up to seven failed at once | 8 | 6,272 | Pass |
+| `a12b48a0` | 3 to 5 | A mock of a bucket | 8 | 1,674 | Pass |
+| `a12b48a0` | 3 to 5 | Faults during recovery, and on every disk | 13 | 8,630 | Fail, by the checker's error |
+| `a12b48a0` | 3 to 5 | The same, with that mended | 13 | 12,581 | Pass |
+
+The failed run expected 20 digits to name one commit. Its record shows two that landed together and share them, so the refusal was right. The checker now adds the position, as `log --oneline` does.
 
 A record is a call with its answer. Each write in a story of the merge laws makes two, which adds about 5%.
 
 **Faults.** Nodes and single roles were killed and paused. Links were cut, also one way or by port, and packets dropped or reset. Disks hung, filled, failed, lost unsynced writes, or came back old, empty or damaged. Every index was deleted.
-Most faults hit up to a largest minority, often while a machine was added, retired or replaced. Power cuts and pauses also hit all.
+Most faults hit up to a largest minority, often while a machine was added, retired or replaced. Power cuts, pauses and disks that hung, filled or failed also hit all.
 
 **Judged,** many only in part:
 
