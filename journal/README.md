@@ -210,6 +210,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
 | [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
 | [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
+| [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
 | [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
 
 ## Replaced

@@ -30,8 +30,8 @@ Models that had written none of the code listed these, under the labels below. A
 | D1 | Old voters start a stale store | Fixed in part | Fixed once a later node is heard: `test_parted_journals.py`. The rest is [impossible](ancestry-of-journals.md#what-cannot-be-known): `test_founders_that_are_put_back_whole_and_hear_only_each_other_start_no_stale_journal`†. |
 | D2 | A backup misses the links of earlier commits | Fixed | `test_a_backup_counts_the_links_of_earlier_commits` |
 | D3 | `replace` and `retire` give up last copies | Fixed | `test_last_copies.py`, and on real nodes `test_held_moves.py` |
-| D4 | A copied removal takes equal work | Open | It repeats. |
-| D5 | A cluster misses a lost pin, branch or delete | Fixed in part | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`. Open for a branch or delete after a power cut: `test_and_so_it_does_after_a_power_cut`†. |
+| D4 | A copied removal takes equal work | Fixed in part | `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`. [Open](bugs/copied_removal_takes_a_later_restore.md) for an equal rerun, with no expected failure. |
+| D5 | A cluster misses a lost pin, branch or delete | Fixed in part | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`. [Open](marks-for-pins.md#in-a-cluster) for a branch or delete after a power cut: `test_and_so_it_does_after_a_power_cut`†. |
 | D6 | Clones of a running machine share a mount | Not tried | It needs virtual machines. `storage.md` excluded it. |
 | D7 | 0.3.0 on another host deletes audio | Fixed in part | `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`. [Open](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md) until its mount shows that, and after a write by 0.4.0 to 0.7.0: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
 | D8 | A backup trusts the collector about old history | Allowed | `backup.md`: a run reads back what is new or collected, and `--verify` all. It takes a collector that errs, which was not tried. |
@@ -73,11 +73,11 @@ Models that had written none of the code listed these, under the labels below. A
 | H2, H7 | Two of three wait for the third | [Impossible](two-of-three-must-wait.md) | `test_two_of_three_serve_if_one_fails_just_as_another_leaves_or_returns`† |
 | H3 | A bulk merge starves while calls are lost | Fixed | `test_flaky_log.py`, and seeds 17 and 21 of `test_no_note_is_lost` |
 | H4 | A zone fails with two votes | Fixed | `test_two_zones_of_three_go_on_though_the_third_fails_with_two_votes` |
-| H5 | Losing a share's three holders pauses writes | Fixed in part | `test_a_lost_share_is_computed_without_a_read_for_every_write`. The pause is open, with no expected failure: 7.5 s at 2.5 million rows, and 12.1 s at 25 million. |
+| H5 | Losing a share's three holders pauses writes | Fixed in part | `test_a_lost_share_is_computed_without_a_read_for_every_write`. A pause of 7.5 s at 2.5 million rows, and 12.1 s at 25 million, is open: `test_writes_go_on_without_the_holders_of_a_share`†. |
 | H6 | A move waits for a full disk or a silent machine | Fixed in part | `test_new_machines_relieve_full_disks`, `test_garbage_that_cannot_be_read_is_no_loss_and_is_not_kept`. `repair.md` allowed the wait, and to go on [would lose data](moves-give-nothing-up.md). |
 | H8 | An emptied founder waits | Fixed | `test_an_emptied_founder_comes_back_though_its_file_names_no_other_node` |
 | H9 | A slow front holds back a branch | Fixed in part | `test_without_the_leaders_front_a_wait_does_not_grow_though_no_node_is_quick`. [Open](bugs/slow_follower_stops_all_merges.md) if it reaches no other: `test_a_slow_process_with_no_deputy_holds_no_write_for_over_three_seconds`†. |
-| H10 | So does a slow process of a folder | Fixed in part | `test_the_wait_does_not_grow_for_a_request_with_large_data_either`, `test_nor_does_it_for_other_kinds_of_data`. Open where memory is short: `test_a_process_with_little_memory_leaves_a_large_errand_to_its_holder`, which passes. |
+| H10 | So does a slow process of a folder | Fixed in part | `test_the_wait_does_not_grow_for_a_request_with_large_data_either`, `test_nor_does_it_for_other_kinds_of_data`. Open where memory is short: `test_the_wait_for_a_large_errand_does_not_grow_where_memory_is_short`†. |
 | H11 | A slow removal holds up every write | Fixed in part | `test_a_slow_removal_holds_up_no_write_that_meets_no_removal`. Open for writes that meet a removal, with no expected failure. |
 | H12 | A paused writer blocks its host | Allowed | `storage.md`: the others end at their timeout. `test_so_does_one_behind_a_paused_writer` |
 | H13 | A folder's call outlasts its timeout | Fixed in part | For `TMPDIR`: `test_so_does_a_call_that_hangs_in_another_thread`. Impossible for a page fault that holds the interpreter's lock, since no Python code can then run. |
@@ -110,7 +110,7 @@ Models that had written none of the code listed these, under the labels below. A
 | U10 | An epoch stayed listed | Not tried | It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0. `test_deletions.py` has two races. |
 | U11 | `unchanged` 45, and 53 alone | As W19 | |
 | U12 | Memory that was not traced | Not tried, in part | Outside its caches, [the engine stays level](notes-that-versions-share.md) over 8,000 detaches. The front and the shard were not traced. |
-| T1 | Damage waived the demand on `status` | Fixed in part | It still excuses its own zone: `test_unseen_damage_excuses_only_its_own_node`. |
+| T1 | Damage waived the demand on `status` | Fixed in part | `test_unseen_damage_excuses_only_its_own_object_and_node`. See the ruling for stalls. |
 | T2 | A storm did not wait for its moves | Fixed | "replace beside the dead", in `test_moves.py` |
 | T3 | Copies are held to properties, and not to one store | Allowed | `copying.md` promises content, and not history. They differ as D4, W6, N3 and N4 say. With no work in the receiver, each must now give its pin: `test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin`. |
 | T4 | Exceptions to a copy's arrival | Fixed | `copy_histories.py` tries every base, and judges cell by cell. That [found a bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md). |
@@ -121,7 +121,7 @@ Models that had written none of the code listed these, under the labels below. A
 | T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed in part | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
 | T10 | Storms skipped a successor's joining | Fixed | T2's storm and `test_operated_storms.py` join as nodes do. |
 | T11 | The test of marked holders waits | Allowed | `cluster.md` lets another node stand in after 5 s. |
-| T12 | Denied reverts were not replayed or judged | Fixed in part | `test_a_wrong_answer_about_a_whole_commit_is_caught`. The fault test sends them again only at its end. |
+| T12 | Denied reverts were not replayed or judged | Fixed | `test_a_wrong_answer_about_a_whole_commit_is_caught`, `test_a_denied_revert_is_sent_again_and_judged_anew` |
 | T13 | Undoing across subsets lost its tests | Fixed | `test_undoing_across_subsets.py`, `test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060` |
 | T14 | The models did not know measured lengths | Fixed | `test_laws_on_lengths.py`. The audit's loads measure none. |
 | T15 | A backup's test reads fewer packs | Allowed | It is as strict as the promise, and less so than before. See D8. |
