@@ -234,3 +234,26 @@ def test_a_slow_removal_holds_up_no_write_that_meets_no_removal(guesses):
         assert isinstance(removing.result(), Commit) and max(waits) < 0.5
 
     simulate(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a notice does not say which rows it is about")
+def test_nor_one_that_meets_the_removal_of_another_row():
+    async def story(world):
+        race = await Race.begin(world, "row", False)
+        history, (slow, quick), waits = race.history, race.processes, []
+        await history.branch("elsewhere")
+        await history.add("elsewhere", {"y": 1})
+        await history.do(messages.Remove, "elsewhere", data=pa.table({"id": ["y"]}))
+        slow.before_call = lambda *_: asyncio.sleep(1)
+        removing = asyncio.create_task(asyncio.wait_for(race.remove(slow), 400))
+        while not removing.done():
+            await history.branch(name := f"quick{len(waits)}", "base", on=quick)
+            began = world.loop.now
+            await history.add(name, {"y": 1}, on=quick)
+            waits.append(world.loop.now - began)
+            await asyncio.sleep(0.5)
+        if not isinstance(outcome := removing.result(), Commit):
+            pytest.fail(repr(outcome))
+        assert max(waits) <= 4
+
+    simulate(0, story)
