@@ -318,6 +318,17 @@ def test_a_state_resumes_though_an_index_leads_to_a_row_by_chance(pin, path, see
     assert_resumes(lambda *_: StatefulLoader(range(8), 2, collate_fn=any_clips), path, 2)
 
 
+def test_a_batch_of_nothing_but_a_drawn_row_resumes_unless_that_is_always_another(pin, path):
+    def drawing(row):
+        return lambda *_: StatefulLoader(
+            range(8), 2, collate_fn=lambda _: {"n": torch.tensor(noise[row()]["n"])}
+        )
+
+    noise, rng = MapDataset(pin, ["n"]), random.Random(0)
+    assert_refused(drawing(lambda: 0), drawing(lambda: 1), path, 2, "other batches")
+    assert len(fit(drawing(lambda: rng.randrange(1, ROWS)), path)) == 6
+
+
 def test_noise_that_is_drawn_by_chance_hides_no_other_subset(pin, path):
     rows, rng = MapDataset(pin, ["n"]), random.Random(0)
 

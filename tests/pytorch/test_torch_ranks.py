@@ -30,7 +30,17 @@ def torchrun(ranks, script, *arguments):
         *arguments,
     ]
     environment = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
-    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, env=environment, stdout=pipe, stderr=pipe, text=True) as launcher:
+        try:
+            output = launcher.communicate(timeout=300)
+        finally:
+            launcher.terminate()  # It then ends its ranks.
+            try:
+                launcher.wait(60)
+            finally:
+                launcher.kill()
+    return subprocess.CompletedProcess(command, launcher.returncode, *output)
 
 
 @pytest.mark.parametrize(("library", "cases"), [("plain", 6), ("accelerate", 12), ("lightning", 6)])
