@@ -57,3 +57,28 @@ Three runs of 150 s on `13b8fcfd`, side by side, each on cores of its own.
 
 **811 is open.** Every answer was right, but one object was left with three fragments at k = 4. Nine nodes called it `beyond_repair`, so `spare_failures` was still 0 after 120 s, and the collections did not free it.
 It is probably a put that was torn, and then lost more fragments with a minority's disks. That it was never acknowledged is not proved: an acknowledged one has eleven, and may lose seven.
+
+## The runs of 0.8.0
+
+All were made by the model that wrote the fixes, on twelve cores that they shared with one another and with tests. The machine's load average was 55 to 230. None lost data, gave a wrong answer or stalled.
+
+| seed | nodes | seconds | `--only` | result |
+| --- | --- | --- | --- | --- |
+| 811 | 15 | 150 | | Clean: 56 faults, 21,294 calls. The longest gap was 3.6 s. |
+| 811 | 15 | 480 | | **Too slow:** a merge p99 of 1.75 s. 89 faults, 81,313 calls. The longest gap was 7.7 s, with five disks lost. |
+| 811 | 15 | 100 | `add`, `restart all` | **Too slow:** after each restart a second gap, of 8.3 s and 13.7 s. A gap of 3.2 s with no fault, and a p99 of 2.56 s. |
+| 821 | 6, in 3 zones | 70 | the changes, `any harm` | **Too slow:** a p99 of 1.78 s, on four cores. It got to one `add`. |
+| 822 | 5 | 70 | `rebuild for the dead`, `change with no fault` | Clean. It got to one rebuild, for two machines, and to no change. |
+| 2 | 3, no upheavals | 25 | damage to disks | Clean |
+
+The next two had [the index's earlier saves](bugs/a_restart_reads_every_recent_small_write_again.md). One more was stopped after two minutes, unread, since it had been started on top of three others.
+
+| seed | nodes | seconds | `--only` | result |
+| --- | --- | --- | --- | --- |
+| 811 | 15 | 480 | | **Too slow:** a p99 of 1.81 s. The longest gap was 3.0 s. 102 faults, 89,140 calls. |
+| 811 | 15 | 100 | `add`, `restart all` | **Too slow:** no second gap after one restart, and one of 5.5 s after the other. A gap of 3.4 s with no fault, and a p99 of 3.07 s. |
+
+**811 is still open at 480 s.** Neither long run drew a restart, since the draws depend on who leads. Their p99 may be the machine's, as the leaders of the first short run with restarts kept resigning for want of a core, but no run on quiet cores has shown that.
+After a restart most holders now read 20 to 300 writes, and not all. They still take about 3.5 s for 20, which is unexplained. It may be the wait for helpers that are still starting.
+
+Three checks are still looser than they could be. A gap near a restart of all nodes has only the clients' timeout. Declared zones, rebuilds and lasting harm in a change must be asked for. A denied revert on a reused name is not sent again.

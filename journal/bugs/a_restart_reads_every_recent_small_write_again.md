@@ -6,6 +6,6 @@
 
 **Cause.** The first stop is a hundred processes starting on twelve cores, and a cold start's wait for every member. In the second, every holder of the index read the log again from its first segment, with a read of each write's object. A table was saved only at 4,096 writes or four million claims, which a light load takes minutes to reach.
 
-**Fix.** A node saves a table of over 64 writes and under a million claims once it is 10 s old. A busy or an idle store saves as before. In between there are more small runs to merge, whose cost was not measured.
+**Fix.** A node saves a table of over 64 writes and under a million claims once it is 10 s old. A busy or an idle store saves as before. In between there are more small runs to merge, whose cost was not measured. The second stop then came once in two restarts, for 5.5 s, which is still over the limit of 3 s.
 
 **Test.** `test_a_node_that_restarts_need_not_read_its_many_small_writes_again`, and [the runs](../faults-while-machines-change.md#the-runs-of-080).
