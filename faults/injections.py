@@ -37,8 +37,10 @@ def kill(cluster: Cluster, node: int, rng: random.Random, number: int = signal.S
 @contextmanager
 def pause(cluster: Cluster, node: int, rng: random.Random) -> Iterator[None]:
     cluster.send(node, signal.SIGSTOP)
-    yield
-    cluster.send(node, signal.SIGCONT)
+    try:
+        yield
+    finally:
+        cluster.send(node, signal.SIGCONT)
 
 
 @contextmanager
