@@ -8,6 +8,7 @@ Models that had written none of the code listed these, under the labels below. A
 | Allowed | The manual of 0.7.0 said so already, on the named page. |
 | Impossible | No fix can exist, for the linked or stated reason. |
 | Open | It is in [the README](../README.md#known-issues). |
+| Not seen | It was tried on real nodes, and did not show. |
 | Later | It is speed or a feature. |
 | Not tried | Nobody has tried to repeat it on this code, so it is not settled. |
 
@@ -20,8 +21,8 @@ Models that had written none of the code listed these, under the labels below. A
 | F1 | Emptied index holders stop the store | Fixed in part | `test_spares.py`. With [spare runs](spare-runs.md) it serves after 23 s, and not 65, of which 17 are the start. `check` found 250,270 objects whole. A million, and 13 machines, were not tried. See H5. |
 | F2 | A supervision's omitted field is lost | Fixed | `test_a_supervision_keeps_what_it_omits` |
 | F3 | Stale founders answer | As D1 | |
-| F4 | Replacing six of 15 nodes is slow | Fixed in part | The dialling is fixed: `test_redials.py`. Seed 811 was not run. |
-| F5 | Journals' loops are held | Fixed | The cause was [handshakes](unreleased/bugs/handshakes_held_the_journals_loop.md): `test_crowd_of_dials.py`. |
+| F4 | Replacing six of 15 nodes is slow | Fixed in part | The dialling is fixed: `test_redials.py`. With seed 811 the move ended in time, but [two runs of 480 s](faults-while-machines-change.md#the-runs-of-080) failed the new limit on the p99 of merges. That is open, with no expected failure. |
+| F5 | Journals' loops are held | Fixed | The cause was [handshakes](unreleased/bugs/handshakes_held_the_journals_loop.md): `test_crowd_of_dials.py`. A run of seed 811 had no hold. |
 | F6 | A death costs two batches | Fixed | `test_fn_gets_a_batch_only_once_the_last_is_committed`. The test that failed is unchanged. |
 | F7 | The founder's test fails at 10 ticks | Fixed | It runs at 10 and 30, but at 10 its message comes sooner. The late one is in `test_a_founder_that_has_started_a_stale_journal_stops_for_good_at_one_word_from_a_later_voter`. |
 | V1 | Any exception deletes a keeper's catalog | Fixed | `test_a_keeper_that_runs_out_of_descriptors_keeps_its_catalog` |
@@ -78,7 +79,7 @@ Models that had written none of the code listed these, under the labels below. A
 | H8 | An emptied founder waits | Fixed | `test_an_emptied_founder_comes_back_though_its_file_names_no_other_node` |
 | H9 | A slow front holds back a branch | Fixed in part | `test_without_the_leaders_front_a_wait_does_not_grow_though_no_node_is_quick`. [Open](bugs/slow_follower_stops_all_merges.md) if it reaches no other: `test_a_slow_process_with_no_deputy_holds_no_write_for_over_three_seconds`†. |
 | H10 | So does a slow process of a folder | Fixed in part | `test_the_wait_does_not_grow_for_a_request_with_large_data_either`, `test_nor_does_it_for_other_kinds_of_data`. Open where memory is short: `test_the_wait_for_a_large_errand_does_not_grow_where_memory_is_short`†. |
-| H11 | A slow removal holds up every write | Fixed in part | `test_a_slow_removal_holds_up_no_write_that_meets_no_removal`. Open for writes that meet a removal, with no expected failure. |
+| H11 | A slow removal holds up every write | Fixed in part | `test_a_slow_removal_holds_up_no_write_that_meets_no_removal`. Open for the others: `test_nor_one_that_meets_the_removal_of_another_row`†. |
 | H12 | A paused writer blocks its host | Allowed | `storage.md`: the others end at their timeout. `test_so_does_one_behind_a_paused_writer` |
 | H13 | A folder's call outlasts its timeout | Fixed in part | For `TMPDIR`: `test_so_does_a_call_that_hangs_in_another_thread`. Impossible for a page fault that holds the interpreter's lock, since no Python code can then run. |
 | H14 | A very deep expression crashes Arrow | [Open](bugs/long_arrow_expression_kills_the_callers_process.md) | `test_an_expression_too_deep_for_arrow_to_show_is_refused`† |
@@ -100,9 +101,9 @@ Models that had written none of the code listed these, under the labels below. A
 | N17 | Exports of a copy drop doubted fields | Allowed | `exporting.md`: with a note. `test_a_copy_that_names_no_fields_exports_only_the_words_of_its_rows` |
 | N18 | Scattered damage is not pieced together | Open | `test_the_object_is_pieced_together`† |
 | N23 | Attaching a stale value leaves it stale | Allowed | It repeats. `concepts.md`: a write leaves what is equal. |
-| U1 to U3 | An object beyond repair, with seed 811 | Not tried | Its [likeliest cause](bugs/kept_garbage_passes_for_a_loss.md) is fixed: `test_unreadable_garbage.py`. |
-| U4 | 34 objects short, with no word from `status` | Not tried | A run now says whose each short object is. See T1. |
-| U5 | Processes took a minute to start | Not tried | |
+| U1 to U3 | An object beyond repair, with seed 811 | Not seen | In [runs of that seed](faults-while-machines-change.md#the-runs-of-080) for 150 and 480 s. Its [likeliest cause](bugs/kept_garbage_passes_for_a_loss.md) is fixed: `test_unreadable_garbage.py`. |
+| U4 | 34 objects short, with no word from `status` | Not seen | In those runs, under T1's stricter check. Its own seed, 701, was not run. |
+| U5 | Processes took a minute to start | Not tried | With another seed, [a hundred on twelve cores](bugs/a_restart_reads_every_recent_small_write_again.md) stopped merges for about 30 s. |
 | U6 | A gap of 27 s in a retirement | Allowed | It repeats, and [that run restarts every node](moves-give-nothing-up.md#the-gap-of-27-s). The 3 s of `promises.md` are for one node's fault. |
 | U7 | Orphans outlasted two collections | Not tried | |
 | U8 | A rebuild of 25 million rows paused for 24 s | Not tried | With helpers it took 12.1 s. |
@@ -121,7 +122,7 @@ Models that had written none of the code listed these, under the labels below. A
 | T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed in part | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
 | T10 | Storms skipped a successor's joining | Fixed | T2's storm and `test_operated_storms.py` join as nodes do. |
 | T11 | The test of marked holders waits | Allowed | `cluster.md` lets another node stand in after 5 s. |
-| T12 | Denied reverts were not replayed or judged | Fixed | `test_a_wrong_answer_about_a_whole_commit_is_caught`, `test_a_denied_revert_is_sent_again_and_judged_anew` |
+| T12 | Denied reverts were not replayed or judged | Fixed in part | `test_a_wrong_answer_about_a_whole_commit_is_caught`, `test_a_denied_revert_is_sent_again_and_judged_anew`. One on a reused name is not sent again. |
 | T13 | Undoing across subsets lost its tests | Fixed | `test_undoing_across_subsets.py`, `test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060` |
 | T14 | The models did not know measured lengths | Fixed | `test_laws_on_lengths.py`. The audit's loads measure none. |
 | T15 | A backup's test reads fewer packs | Allowed | It is as strict as the promise, and less so than before. See D8. |
@@ -130,7 +131,7 @@ Models that had written none of the code listed these, under the labels below. A
 
 ## The testers' scripts
 
-All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each. The 48 for journals, moves, bounds and waits were not run for this page.
+All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each, as did the first nine for journals. The other 39, for journals, moves, bounds and waits, were not run for this page.
 
 ## The bugs of the unreleased work
 
