@@ -85,7 +85,11 @@ def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin
 
 def test_another_loader_starts_afresh(pin, path):
     fit(lambda *_: Spanning(pin), path, "end")
-    assert fit(lambda *_: Restarting(pin), path) == [(1, [1]), (1, [2]), (1, [3])]
+    assert (
+        fit(lambda *_: Sized(pin), path)
+        == fit(lambda *_: Restarting(pin), path)
+        == [(1, [1]), (1, [2]), (1, [3])]
+    )
 
 
 @pytest.mark.parametrize("stop", [1, 3, "end", 6])
