@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** [A script](scripts/gc_fails_on_a_cluster_whose_disk_another_program_filled.py).
+**Test.** `tests/cluster/journal/test_filled_disk.py`, which is expected to fail, and [a script](scripts/gc_fails_on_a_cluster_whose_disk_another_program_filled.py).
