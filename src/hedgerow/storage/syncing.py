@@ -21,23 +21,22 @@ _BEGIN, _FINISH = 2, 7
 _sync_file_range = getattr(ctypes.CDLL(None, use_errno=True), "sync_file_range", None)
 
 
-_anchors: dict[str, tuple[str, str]] = {}
-"""For each link in `/proc` to an open folder, where that folder must stay, and its companion."""
+_anchors: dict[str, str] = {}
+"""For each link in `/proc` to an open folder, where that folder must stay."""
 
 
-def anchor(link: str, place: str, companion: str) -> None:
+def anchor(link: str, place: str) -> None:
     """Once the folder is moved, this process makes no new file durable. It would be lost under the old name.
 
-    It may be deleted. If its `companion` has gone too, both have moved to another disk.
+    A deleted one counts as moved, since a move to another disk ends so.
     """
-    _anchors[link] = place, companion
+    _anchors[link] = place
 
 
 def sync_folder(path: str | Path) -> None:
-    for link, (place, companion) in _anchors.items():
-        now = os.readlink(link)
-        if now != place and not (now.endswith(" (deleted)") and os.path.exists(companion)):
-            raise OSError(errno.ESTALE, f"{place} was moved while in use. Restart the node")
+    for link, place in _anchors.items():
+        if os.readlink(link) != place:
+            raise OSError(errno.ESTALE, f"{place} was moved or deleted while in use. Restart the node")
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

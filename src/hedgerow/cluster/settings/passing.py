@@ -27,10 +27,8 @@ def anchor_environment(me: Node) -> dict[str, str]:
 
 def passed_cluster(cluster_file: str, name: str) -> tuple[Cluster, Node]:
     """And the node itself. A process with no supervisor reads the file."""
-    if not (path := os.environ.get(_VARIABLE)):
-        return (cluster := load(cluster_file)), cluster.node(name)
-    cluster, me = msgspec.json.decode(Path(path).read_bytes(), type=tuple[Cluster, Node])
     if passed := os.environ.get(_ANCHOR):
-        link, _, place = passed.partition(" ")
-        anchor(link, place, cluster.secrets)
-    return cluster, me
+        anchor(*passed.split(" ", 1))
+    if path := os.environ.get(_VARIABLE):
+        return msgspec.json.decode(Path(path).read_bytes(), type=tuple[Cluster, Node])
+    return (cluster := load(cluster_file)), cluster.node(name)
