@@ -1,6 +1,6 @@
 # Rulings on the checks of 0.8.0
 
-A model that had written none of the checks read every line of a checker that was changed or cut since 0.7.0. A ruling is by reading, unless it gives a figure.
+A model that had written none of the checks read every line of a checker that was changed or cut since 0.7.0. The first table is of `cdaf0153`, and [later changes](#later-changes) follow. A ruling is by reading, unless it gives a figure.
 
 ## Changed checkers
 
@@ -11,7 +11,7 @@ A model that had written none of the checks read every line of a checker that wa
 | `audit/reverts.py` | Stricter | Work that a reverted merge brought already undone must be counted. |
 | `audit/check.py`, `faults/contents.py` | As strict | They give the model a root's branch. |
 | `faults/census.py` | Stricter | It checks even shares. With no argument, `at_risk` is as it was. |
-| `faults/trial.py` | Stricter, but for one case | See T1 and T6. A gap near a `restart all` inside an upheaval stays unlimited. |
+| `faults/trial.py` | Stricter | See T1 and T6. |
 | `faults/upheavals.py` | Stricter | It adds zones and rebuilding. The new rebuild check excuses short objects that the store's own records call unpublished. |
 | `faults/__main__.py`, `clusters.py`, `nemesis.py`, `record.py`, `report.py`, `README.md` | As strict | Options, a moved condition and text. |
 | `tests/faults/test_model_loses_nothing.py` | As strict | An argument changed. |
@@ -21,7 +21,7 @@ A model that had written none of the checks read every line of a checker that wa
 | `consensus/test_changing_voters.py` | As strict | One planted fault is narrower, and must still be caught. The other now stops the storms before a write is lost, so a new test shows the loss. |
 | `consensus/test_away_seats.py`, `test_late_away_marks.py`, `test_journal_simulation.py`, `test_journal_files.py` | As strict | Planted faults follow the rewritten code, and must have the same effects. |
 | `laws/witness.py` | Both | Stricter on vanishing values, a restore's start and redone work. Looser: a revert may conflict or not if equal work came again by a merge or revert; an ancestor's merge may conflict where a withdrawal may be renewed; a measured length may outlast a revert. |
-| `laws/withdrawn.py` | Both | Stricter: any later sure withdrawal must refuse a revert. Looser: three new kinds of unsure withdrawal, for which either answer passes. The plain model and the audit demand one answer there. |
+| `laws/withdrawn.py` | Both | Stricter: any later sure withdrawal must refuse a revert. Looser: three new kinds of unsure withdrawal, for which either answer passes. The plain model and the audit demand one answer there. In 42 histories around reverted withdrawals, none of 106 merges that met a withdrawal, and none of 353 reverts, was left open by one. |
 | `model/plain_model.py`, `test_undoing_against_model.py` | Stricter | A restore has one right row. Before, the store was asked which. |
 | `model/test_racing_histories.py` | As strict | It names each commit's branch. |
 | `simulation/replica_storm.py`, `replica_world.py`, `world.py`, `test_replicas.py`, `test_seams_of_moves.py`, `test_cut_links.py`, `test_backups.py` | As strict | Methods were split, and stand-ins follow the code. No demand, limit or seed changed. |
@@ -41,18 +41,18 @@ The labels are those of [the known bugs](known-bugs-of-070.md).
 
 | check | as strict as its promise? | why |
 | --- | --- | --- |
-| T1, `status` knows what is at risk | Not wholly | Spoilt objects are no longer exempt. But damage excuses its whole zone, not only its objects, and after a stall an unknown `spare_failures` waives the check. |
+| T1, `status` knows what is at risk | Yes | Spoilt objects are no longer exempt, and damage excuses only the objects that it hit. After a stall an unknown `spare_failures` waives the check, but that run has failed already. |
 | T2, moves beside a dead machine | Yes | `replace beside the dead` waits for each move. |
 | T3, copies against one store | Yes | The manual promises content, not history, and the four properties say that. The promise itself is weaker than 0.6.0's. |
 | T4, a copy arrives | Yes, since the changes below | |
 | T5, failing seeds | Yes | Seeds 17 and 21 run. Each story of moves still has one seed, and three that once failed. |
-| T6, gaps in upheavals | Not wholly | One fault has 3 s, and several 13 s from the last. `restart all` has no limit. Lasting damage and mix-ups are still left out. |
+| T6, gaps in upheavals | Not wholly | A gap may last 3 s from the last fault, or 13 s if three nodes were hit. Near a `restart all` it has no limit. Lasting damage and mix-ups come only on request. |
 | T7, a reader's fast clock | Yes | `test_a_snapshot_by_a_fast_clock_dates_no_later_commit` demands it, as an expected failure. |
 | T8, moves pass lost objects | Yes | Both seeds run, and a move now waits for an operator. |
-| T9, zones | Not wholly | Zones, rebuilding, even disks and merge p99 are checked, but the first two only on request. |
+| T9, zones | Not wholly | Zones, rebuilding, even disks and merge p99 are checked, but zones and rebuilding only on request. A run that timed no merge says so. |
 | T10, a successor's joining | Yes | One story takes the real steps, and `test_operated_storms.py` gives the real command. |
 | T11, marked index | Yes | The manual lets another node stand in after 5 s. The test demands the marks at once before the restarts, and in the end after them. |
-| T12, denied reverts | Not wholly | The simulator now judges each denial, with two planted faults. The fault test still replays none. |
+| T12, denied reverts | Yes | The simulator judges each denial, with two planted faults. The fault test sends each again, but for those on a reused name. |
 | T13, subsets of 0.6.0 | Yes, by examples | `test_stored_subsets.py` holds stored ones, and `test_what_a_client_sees.py` has random histories with subsets that hold no removals. The witness, the model and the audit know none. |
 | T14, lengths | Yes | The witness knows them, in `test_laws_on_lengths.py`. The audit's loads measure none. |
 | T15, a backup after a collection | Yes, but not as strict as before | The manual promises that only `--verify` reads all, and the test demands exactly the new and collected packs. No test has a collector that wrongly records a commit as gone (D8). |
@@ -74,4 +74,20 @@ Another model must rule on these.
 | `test_backups.py` | A story that failed as it began would hang. | It reports. |
 
 A refusal for a reverted merge still hides that trial's cells, since it names none.
-The stricter property found [a second effect of an open bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md).
+The stricter property found [a second effect of an open bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md) at seed 97.
+The other seeds up to 130 pass, with 1,113 copies, 30 refused relays and 1,914 pairs of merges, in which 58 cells were excused.
+A first draft also failed at seeds 16, 54, 83 and 84. `copying.md` allows each outcome, so three exceptions were added: a pin that shows a withdrawn sample, a restored row's keys, and an older pin that is sent late.
+
+## Later changes
+
+| file | ruling | how |
+| --- | --- | --- |
+| `faults/census.py`, `trial.py`, `pace.py`, `upheavals.py`, `inquest.py` and their tests | Stricter | See T1, T6, T9 and T12. |
+| `faults/injections.py` | Narrower | A node is paused while its log is damaged, so no log is hit in the middle of a write. |
+| `replica_rig.py`, `test_repair.py`, `test_restored_names.py` | As in T16 | That a move does not end early is checked before the rig holds it. |
+| `tests/conftest.py` | Looser | Leftover tasks are cancelled until they end, so a task that misses its cancellation no longer hangs a test. `test_lost_cancellations.py` looks for those in keepers. |
+| `test_copy_carries_content.py`, `test_corpus_after_a_copy.py`, `test_links_keep_bytes.py` | Stricter | Wrong answers and expected failures gave way to right answers. |
+| `test_enrich_past_dead_links.py` | Stricter | Two real workers must fill every sample, where one with a false count only had to leave. |
+| `test_proofs_of_place.py` | As strict | An expected failure went, but its case is still refused: a loader that always gives another row cannot be told from a changed subset. A test now demands that refusal, and that random draws resume. |
+| `test_lightning_loaders.py` | As strict | One loader must now resume exactly, and is still refused with a checkpoint that lacks our record. |
+| `test_status_of_links.py`, `test_nodes.py`, `test_vigil.py`, `test_enrich_goes_on.py`, `test_torch_ranks.py` | As strict | No demand was cut. |
