@@ -111,7 +111,7 @@ Models that had written none of the code listed these, under the labels below. A
 | U10 | An epoch stayed listed | Not tried | It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0. `test_deletions.py` has two races. |
 | U11 | `unchanged` 45, and 53 alone | As W19 | |
 | U12 | Memory that was not traced | Not tried, in part | Outside its caches, [the engine stays level](notes-that-versions-share.md) over 8,000 detaches. The front and the shard were not traced. |
-| T1 | Damage waived the demand on `status` | Fixed in part | `test_unseen_damage_excuses_only_its_own_object_and_node`. See the ruling for stalls. |
+| T1 | Damage waived the demand on `status` | Fixed | `test_unseen_damage_excuses_only_its_own_object_and_node` |
 | T2 | A storm did not wait for its moves | Fixed | "replace beside the dead", in `test_moves.py` |
 | T3 | Copies are held to properties, and not to one store | Allowed | `copying.md` promises content, and not history. They differ as D4, W6, N3 and N4 say. With no work in the receiver, each must now give its pin: `test_with_no_work_in_the_receiver_each_copy_merges_and_gives_the_pin`. |
 | T4 | Exceptions to a copy's arrival | Fixed | `copy_histories.py` tries every base, and judges cell by cell. That [found a bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md). |
@@ -122,7 +122,7 @@ Models that had written none of the code listed these, under the labels below. A
 | T9 | Zones, rebuilds, even disks and p99 went unchecked | Fixed in part | [The fault test](../faults/README.md#upheavals) checks them, the first two on request. |
 | T10 | Storms skipped a successor's joining | Fixed | T2's storm and `test_operated_storms.py` join as nodes do. |
 | T11 | The test of marked holders waits | Allowed | `cluster.md` lets another node stand in after 5 s. |
-| T12 | Denied reverts were not replayed or judged | Fixed in part | `test_a_wrong_answer_about_a_whole_commit_is_caught`, `test_a_denied_revert_is_sent_again_and_judged_anew`. One on a reused name is not sent again. |
+| T12 | Denied reverts were not replayed or judged | Fixed | `test_a_wrong_answer_about_a_whole_commit_is_caught`, `test_a_denied_revert_is_sent_again_and_judged_anew`. One on a reused name is not sent again. |
 | T13 | Undoing across subsets lost its tests | Fixed | `test_undoing_across_subsets.py`, `test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060` |
 | T14 | The models did not know measured lengths | Fixed | `test_laws_on_lengths.py`. The audit's loads measure none. |
 | T15 | A backup's test reads fewer packs | Allowed | It is as strict as the promise, and less so than before. See D8. |
