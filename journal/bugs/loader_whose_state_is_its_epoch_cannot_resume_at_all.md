@@ -1,0 +1,11 @@
+# A loader whose state is its epoch cannot resume at all
+
+**Found by** a model that tested the fixes of the training loaders.
+
+**It showed** with a loader of a `MapDataset` whose state is the generator of its shuffles, or a count of epochs. Every checkpoint was refused, those at an epoch's end too. 0.7.0 resumed exactly from an epoch's last step. With `limit_train_batches`, a `StatefulDataLoader` of a dataset with a state under a `WeightedRandomSampler` is refused alike.
+
+**Cause.** `Ledger._carry_over` needs the ended epoch's last batch again. Such a state leads to the next epoch instead.
+
+**Fix.** None yet.
+
+**Test.** `scripts/loader_whose_state_is_its_epoch_cannot_resume_at_all.py`.
