@@ -25,7 +25,7 @@ A model that had written none of the code tested the operator's tools for about 
 
 ## Leads
 
-- Seen: a power cut soon after a node of 0.5.0 became whole leaves `repair/whole` empty. The upgrade then says that the cluster file has other storage nodes, and every node exits. Its message names the file to delete.
+- Seen: a power cut soon after a node of 0.5.0 became whole leaves `repair/whole` empty. The upgrade then says that the cluster file has other storage nodes, and every node exits. [That is fixed.](bugs/a_wiped_note_stops_an_upgrade.md)
 - Seen: a first `backup` ends with "Made a new store in the folder".
 - Seen: if a newcomer's disk fails before it votes, the move stays at "100% done" and waits for its journal "to catch up". Retiring it ends that.
 - By reading: a journal that could not be read at the start, as for its owner or a passing error, is never read again either.

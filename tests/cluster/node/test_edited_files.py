@@ -97,3 +97,11 @@ def test_a_member_that_once_held_objects_is_upgraded(tmp_path, note):
     left_by_an_earlier_release(parse(tmp_path, *zones), note)
     cluster = parse(tmp_path, zones[0] + "\nstorage = false\nrefs = true", *zones[1:])
     require_unchanged(cluster, cluster.nodes[0])
+
+
+@pytest.mark.parametrize("left", [b"", bytes(16)], ids=["empty", "zeros"])
+def test_a_note_that_a_power_cut_wiped_stops_no_upgrade(tmp_path, left):
+    left_by_an_earlier_release(cluster := parse(tmp_path, "", ""), None)
+    for node in cluster.nodes:
+        Path(node.data, "repair/whole").write_bytes(left)
+        require_unchanged(cluster, node)

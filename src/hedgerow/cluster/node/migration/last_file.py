@@ -10,7 +10,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput
 
 _WHOLE = "repair/whole"
-"""Only releases before 0.7.0 wrote it."""
+"""Only releases before 0.7.0 wrote it, with no sync. One that a power cut has wiped says nothing of the nodes."""
 _NOTE = "machines.json"
 NOTES = _NOTE, "newcomer"
 """What 0.6.0 kept about changes of machines."""
@@ -26,7 +26,7 @@ def require_unchanged(cluster: Cluster, me: Node) -> None:
     if not whole.exists() or not (me.storage or _had_storage(cluster, me)):
         return
     placed = sorted((it.zone, it.name, it.retire) for it in cluster.nodes if it.storage)
-    if whole.read_text(errors="replace") != xxh3_64_hexdigest(repr(placed).encode()):
+    if whole.read_text(errors="replace").strip("\0") not in ("", xxh3_64_hexdigest(repr(placed).encode())):
         raise InvalidInput(
             f"{me.name} was last whole with other storage nodes than the cluster file has. Put that file back, "
             f"and change the machines after the upgrade. If this disk is only old, delete {whole}"
