@@ -162,6 +162,17 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | `container-taken-for-codec` | Absent | There is no web page. [The same mistake in cutting](bugs/a_container_was_taken_for_its_codec.md) is fixed. |
 | `a_failure_waited_for_the_list_that_it_held_back`, `a_list_of_pages_took_forty_times_its_size`, `a_new_mark_had_the_time_of_the_first`, `a_sweep_needed_a_temporary_file`, `fronts_that_disagree_on_a_holder`, `native_cache_kept_two_links_for_a_key` | Absent, by reading | The code at fault is not here: lists of merges, pages as sent, marks as hard links, sets that spill, holders that follow in bulk, and the native cache. |
 
+## Other open bugs
+
+| bug | test |
+| --- | --- |
+| Writes are lost during a move to another disk | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
+| A machine wakes among members whose clocks it never read | `test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_never_read`† |
+| Founders with no name exchange their addresses | `test_founders_with_no_name_may_exchange_their_first_addresses`† |
+| A table's log may be neither listed nor read | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
+| A source changes with no sign | `test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio`† |
+| A `seek` is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_is_refused_with_a_checkpoint_of_0_7`† |
+
 ## Checks that are still owed
 
 - `test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.

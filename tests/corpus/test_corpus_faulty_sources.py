@@ -246,3 +246,19 @@ def test_a_file_is_another_only_by_its_inode_and_its_ctime(monkeypatch):
         assert look(1, 1) and look(2, 1) and look(1, 2)
         with pytest.raises(SourceChanged):
             look(2, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like plain Parquet")
+def test_a_table_is_refused_though_nothing_above_its_data_may_be_seen(plain, bucket):
+    bucket.put({"metadata/v1.metadata.json": "{}", "data/t.parquet": parquet(id=["deleted"], payload=[A])})
+    bucket.before = lambda what: 403 * ("c/data" not in what)
+    assert attempt(plain, bucket, "data", "main") == ({}, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an ETag, a time and a size are compared")
+def test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio(plain, bucket):
+    bucket.signs = lambda data: {}
+    bucket.put(CASES["table of a tar"])
+    other = {"clips.tar": swapped("clips.tar", BOTH)}
+    rows, _ = attempt(plain, bucket, "t.csv", "main", on_progress=lambda _: bucket.put(other))
+    assert not [id for id, row in rows.items() if row["payload"] != {"a": A, "b": B}[id]]

@@ -135,3 +135,13 @@ def test_a_front_that_has_slept_serves_no_read_by_its_old_list_of_tokens(monkeyp
     members.advance(awake, 25, 25)
     with pytest.raises(Woken):
         asyncio.run(tokens.caller("token"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no earlier reading")
+def test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_never_read(monkeypatch):
+    members = Members(monkeypatch, down="c")
+    members.live.voters()[1].id = "d"
+    members.down = ""
+    members.advance("bcd", 25, 25)
+    with pytest.raises((Woken, Unavailable)):
+        asyncio.run(members._vigil.confirm())

@@ -1,16 +1,22 @@
 """`mv` to another disk copies a data folder, and then deletes it. What its node stores after that is in no copy."""
 
+import asyncio
 import os
-from contextlib import ExitStack
+import shutil
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
 from hedgerow.cluster.settings import config, passing, setup
+from hedgerow.errors import Unavailable
 from hedgerow.storage import syncing
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import object_name
 
 
-def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(tmp_path, monkeypatch):
+@pytest.fixture
+def data(tmp_path, monkeypatch):
     setup.create(tmp_path, {"data": "data"}, [{"host": "a"}])
     cluster = config.load(file := tmp_path / setup.CLUSTER_FILE)
     (data := Path((me := cluster.nodes[0]).data)).mkdir()
@@ -22,8 +28,23 @@ def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(tmp_path, 
             monkeypatch.setenv(name, value)
             stack.callback(os.close, int(Path(value.split()[0]).name))
         passing.passed_cluster(str(file), me.name)
+        yield data
+
+
+def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data):
+    syncing.sync_folder(data)
+    data.rmdir()
+    data.mkdir()
+    with pytest.raises(OSError, match="Restart the node"):
         syncing.sync_folder(data)
-        data.rmdir()
-        data.mkdir()
-        with pytest.raises(OSError, match="Restart the node"):
-            syncing.sync_folder(data)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a folder has been copied")
+def test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk(data, tmp_path):
+    objects, before, during = FolderObjects(data / "objects"), object_name(1, b"1"), object_name(1, b"2")
+    asyncio.run(objects.put(before, b"1"))
+    moved = shutil.copytree(data, tmp_path / "other disk")
+    with suppress(OSError, Unavailable):
+        asyncio.run(objects.put(during, b"2"))
+        shutil.rmtree(data)
+        assert FolderObjects(moved / "objects").holding([before, during]) == {before, during}

@@ -169,3 +169,11 @@ def test_a_second_node_is_refused_the_folder_until_the_first_has_ended(tmp_path)
         (tmp_path / "lock").unlink()
         with FolderLock(tmp_path), pytest.raises(InvalidInput, match="another node is running"):
             asyncio.run(first.keep())
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="a copy of the other's folder looks the same")
+def test_founders_with_no_name_may_exchange_their_first_addresses(tmp_path):
+    joined(*grown(tmp_path))
+    after = parse(tmp_path, "bac", "d")
+    for host in "ab":
+        Folder(after, admission.own_entry(after, host)).take()
