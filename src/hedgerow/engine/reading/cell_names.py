@@ -1,5 +1,7 @@
 """Rows and values by the names of their contents. Those are the same in every store, and need no large payload."""
 
+from collections.abc import Container
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -38,15 +40,19 @@ async def shown(
     return named.append_column("payload", payloads.cast(pa.binary())) if with_payloads else named
 
 
-async def all_values(engine: Engine, version: Version, ids: pa.Array) -> pa.Table:
-    """Those of every key, for every payload that these ids have or had."""
+async def all_values(
+    engine: Engine, version: Version, ids: pa.Array, only: Container[tuple[str, str]] | None = None
+) -> pa.Table:
+    """Those of every key, or `only` of some producers' keys, for every payload that these ids have or had."""
     found = await _find(engine, version, claim_ids(engine.store.secret, ids))
     had = await row_revisions.anchors_of(engine.segments, found)
     ids = ids.take(np.repeat(np.arange(len(ids)), list(map(len, had))))
     payloads = pa.array([name for each in had for name in each], pa.binary())
     anchors = np.array([row for each in had for row in each.values()], np.int64)
     parts = [_SCHEMA.append(pa.field("column", pa.string())).empty_table()]
-    for producer, keys in version.keys_by_producer().items():
+    for producer, held in version.keys_by_producer().items():
+        if not (keys := [key for key in held if only is None or (producer, key) in only]):
+            continue
         for key, stored in (await lookup.find_values(engine, version, producer, keys, anchors)).items():
             if len(at := np.flatnonzero(stored)):
                 contents = await value_revisions.names_at(engine.segments, key, stored[at])

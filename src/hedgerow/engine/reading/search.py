@@ -14,7 +14,7 @@ from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.reading import cell_names, provenance
 from hedgerow.engine.reading.ancestry import Test, earliest, turns
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import claim_ids
+from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.storage.objects import Lost
 
@@ -95,7 +95,11 @@ async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merge
         commit.id: commit
         async for commit, held, before in turns(engine.commits, head, addresses)
         if not commit.is_subset or (before.any() and not held.any())
-        if not (len(commit.parents) > 1 and before.any() and await _leaves_as_it_was(engine, commit, ids))
+        if not (
+            len(commit.parents) > 1
+            and before.any()
+            and await _leaves_as_it_was(engine, commit, ids, addresses[held != before])
+        )
     }
     if merged:
         written = await provenance.known_writers(engine, head, addresses)
@@ -103,12 +107,14 @@ async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merge
     return sorted(found.values(), key=lambda commit: commit.time, reverse=True)
 
 
-async def _leaves_as_it_was(engine: Engine, merge: Commit, ids: pa.Array) -> bool:
+async def _leaves_as_it_was(engine: Engine, merge: Commit, ids: pa.Array, turned: I64) -> bool:
     """Which of two equal writes a merge keeps can depend on unrelated branches, so only the contents tell."""
+    segments = await engine.log.get(distinct(turned >> POSITION_BITS).tolist())
+    touched = {(each.producer, key) for each in segments.values() if each.producer for key in each.keys}
 
     async def contents(commit_id: Pointer) -> tuple[pa.Table, pa.Table]:
         version = await engine.commits.version(commit_id)
-        values = await cell_names.all_values(engine, version, ids)
+        values = await cell_names.all_values(engine, version, ids, touched)
         row = await cell_names.shown(engine, version, ids, "", "", with_payloads=False)
         return row, values.sort_by([("column", "ascending"), ("payload", "ascending")])
 
