@@ -167,6 +167,7 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | bug | test |
 | --- | --- |
 | Writes are lost during a move to another disk | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
+| A node whose folder is deleted needs a restart, unlike in 0.7.0 | [A script](bugs/node_whose_folder_is_deleted_never_catches_up.md), and no expected failure |
 | A machine wakes among members whose clocks it never read | `test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_never_read`† |
 | Founders with no name exchange their addresses | `test_founders_with_no_name_may_exchange_their_first_addresses`† |
 | A table's log may be neither listed nor read | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |

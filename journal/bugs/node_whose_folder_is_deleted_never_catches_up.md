@@ -6,6 +6,6 @@
 
 **Cause.** A deleted folder now counts as moved, so the node's processes sync nothing. Its supervisor lives on, and gives each new one the same anchor.
 
-**Fix.** None yet.
+**Fix.** In part: `status` now says that the node waits for a restart, and why. It does not restart by itself, since it cannot tell a deletion from [a move to another disk](writes_are_lost_after_a_running_nodes_data_moves_to_another_disk.md). By reasoning, nodes that are moved in turn would each catch up in the old place, and all later writes would be lost when they start on the copies. An exit would do the same under systemd.
 
-**Test.** None yet.
+**Test.** `test_a_node_whose_folder_is_deleted_says_that_it_needs_a_restart`. The wait itself has no expected failure.

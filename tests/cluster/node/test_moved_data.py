@@ -5,9 +5,11 @@ import os
 import shutil
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from hedgerow.cluster.node.supervisor import _Supervisor
 from hedgerow.cluster.settings import config, passing, setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage import syncing
@@ -48,3 +50,11 @@ def test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk(data, tm
         asyncio.run(objects.put(during, b"2"))
         shutil.rmtree(data)
         assert FolderObjects(moved / "objects").holding([before, during]) == {before, during}
+
+
+def test_a_node_whose_folder_is_deleted_says_that_it_needs_a_restart(data):
+    node = SimpleNamespace(_shared=os.environ, _state=lambda: "active", _disk=None, _founding=None)
+    assert _Supervisor._waiting_for(node) is None
+    data.rmdir()
+    data.mkdir()
+    assert "a restart" in str(_Supervisor._waiting_for(node))

@@ -35,7 +35,7 @@ from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
-from hedgerow.cluster.settings.passing import anchor_environment, cluster_environment
+from hedgerow.cluster.settings.passing import anchor_environment, cluster_environment, has_left_its_anchor
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.coding import isal
@@ -278,6 +278,8 @@ class _Supervisor:
         return bool(self._cluster.s3 or isal.path())
 
     def _waiting_for(self) -> str | None:
+        if has_left_its_anchor(self._shared):
+            return "a restart, since its data folder was moved or deleted while in use"
         if not self._state():
             if self._live.map.version:
                 return f"`hedgerow cluster add`, since the cluster has no machine {self._me.id}"
