@@ -1,11 +1,11 @@
-# A copy back detaches a hidden value that was restored
+# A copy back detached a restored hidden value
 
-**Found by** a model that tested the latest fixes of copies.
+**Found by** a model that tested the fixes of 0.8.0.
 
-**It showed** as a missing value, once its row returned. The lab had reverted a copied detach while the row was removed, and then merged unrelated work from a laptop. One store and 0.7.0 keep the value.
+**It showed** as a lost value. The lab detached it, removed its row and reverted the detach, with copies between. The merge of the laptop's unrelated work detached it again. No release had it.
 
-**Cause.** The revert does not reach the laptop, since the value is hidden. `LaterCopy._take_back` then detaches all that the laptop keeps out, though it did so in the shared pin already.
+**Cause.** A copy carries no new value of a removed row, so the laptop kept the detach. It then sent every detach of a value that the lab's pin held, old or new.
 
-**Fix.** None yet.
+**Fix.** A detach is not sent if the sender had it already in each shared pin that holds the value. So the detach of a hidden value that 0.7.0 left behind is not made up for until a pin shows the row.
 
-**Test.** `scripts/copy_back_detaches_a_restored_hidden_value.py`.
+**Test.** `test_a_value_that_was_restored_under_a_removed_row_stays`.

@@ -58,6 +58,8 @@ class Changes(NamedTuple):
 class Base(NamedTuple):
     """A twin that the copy builds on."""
 
+    ours: Snapshot
+    """In the store that sends."""
     twin: Snapshot
     """In the store that receives."""
     changes: Changes
@@ -94,7 +96,7 @@ class Base(NamedTuple):
         replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         shared = (there & here) - dropped
         freed = known(pin, withdrawn(ours, shared - withdrawn(pin, shared, or_restored=True)))
-        return cls(theirs, changes, dropped, there - dropped, replaced, freed)
+        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed)
 
 
 def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:

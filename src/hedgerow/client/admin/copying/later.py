@@ -112,14 +112,30 @@ class LaterCopy:
     def _take_back(self, changed: Ids) -> None:
         """What the sender undid arrives as undone, and not as merely replaced, or hidden with its row."""
         head = self._work.head()
-        for column, named in values_kept_out(
-            self._pin, head, changed | self._lost | removed(head, or_revised=True)
-        ):
+        undone = list(values_kept_out(self._pin, head, changed | self._lost | removed(head, or_revised=True)))
+        old = self._undone_before(Ids.of(named for _, named in undone))
+        for column, named in undone:
+            if old:
+                named = named.filter(
+                    pa.array([each not in old for each in _cells([(column, named)])], pa.bool_())
+                )
             self._work.detach_named(column, named)
         self._work.remove(kept_out(self._pin, head, changed), withdraws=False)
         freed = _union(base.freed for base in self._bases)
         unseen = _union((base.removed & freed) - base.freed for base in self._bases)
         self._work.remove(withdrawn(head, known(head, freed - unseen)), withdraws=False)
+
+    def _undone_before(self, ids: Ids) -> set[tuple[object, ...]]:
+        """The values that a twin hides, though the same pin here had undone them. That store may have restored them."""
+
+        def kept_out_by(keeper: Snapshot, base: Base) -> set[tuple[object, ...]]:
+            return set(_cells(values_kept_out(keeper, base.twin, ids)))
+
+        old = [kept_out_by(base.ours, base) for base in self._bases]
+        found = {cell for each in old for cell in each}
+        for base, each in zip(self._bases, old, strict=True) if found else ():
+            found -= kept_out_by(self._pin, base) - each
+        return found
 
     def _take_away(self, writer: Writer) -> None:
         """A row that only a revert took is not withdrawn, so that the corrected job can import it again."""
@@ -180,6 +196,10 @@ class LaterCopy:
             for columns in by_owner(group):
                 for table in in_steps(read(self._pin, ids, ["id", *columns])):
                     self._work.attach(table)
+
+
+def _cells(values: Iterable[tuple[str, pa.Table]]) -> list[tuple[object, ...]]:
+    return [(column, *row.values()) for column, named in values for row in named.to_pylist()]
 
 
 def _union(sets: Iterable[Ids]) -> Ids:

@@ -1,0 +1,66 @@
+"""A pin that comes back undoes nothing that its sender left alone."""
+
+import pytest
+
+import hedgerow
+
+
+@pytest.fixture
+def stores(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    lab.create_branch("main").import_rows({"id": ["a", "b"]})
+    return lab, laptop
+
+
+def send(sender, name, receiver):
+    sender.pin("main", name)
+    sender.copy(name, receiver)
+
+
+def test_a_value_that_was_restored_under_a_removed_row_stays(stores):
+    lab, laptop = stores
+    (main := lab.branch("main")).attach("p", {"id": ["a", "b"], "k": [1, 2]})
+    send(lab, "v1", laptop)
+    detach = main.detach("p", ["k"], ["a"])
+    send(lab, "v2", laptop)
+    removal = main.remove(["a"])
+    lab.revert(detach.id, "main")
+    send(lab, "v3", laptop)
+    work = laptop.create_branch("main", "v3")
+    for name in "first", "second":
+        work.attach(name, {"id": ["b"], "good": [True]})
+        send(laptop, name, lab)
+        lab.merge(name, "main")
+    lab.revert(removal.id, "main")
+    assert lab.snapshot("main").get(["a"])["p/k"].to_pylist() == [1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a copied removal dates from its arrival"
+)
+def test_a_copied_detach_conflicts_with_a_later_equal_rerun(stores):
+    lab, laptop = stores
+    job = lab.create_branch("job", "main")
+    lab.branch("main").attach("p", values := {"id": ["a"], "k": [1]})
+    send(lab, "v1", laptop)
+    laptop.create_branch("main", "v1").detach("p")
+    job.attach("p", values)
+    send(laptop, "back", lab)
+    with pytest.raises(hedgerow.Conflict):
+        lab.merge("back", "job")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a copy does not ask whose withdrawal a pin has"
+)
+def test_a_second_withdrawal_arrives_after_the_first_is_reverted(stores):
+    lab, laptop = stores
+    send(lab, "v1", laptop)
+    lab.branch("main").remove(["a"])
+    removal = laptop.create_branch("main", "v1").remove(["a"])
+    send(laptop, "back", lab)
+    lab.merge("back", "main")
+    laptop.revert(removal.id, "main")
+    send(lab, "v2", laptop)
+    laptop.merge("v2", "main")
+    assert laptop.snapshot("main").head()["id"].to_pylist() == ["b"]
