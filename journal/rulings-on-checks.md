@@ -61,7 +61,7 @@ The labels are those of [the known bugs](known-bugs-of-070.md).
 
 ## What the ruling model changed
 
-Another model must rule on these.
+[Another model ruled](#the-ruling-on-those-changes) on these.
 
 | file | before | now |
 | --- | --- | --- |
@@ -77,6 +77,19 @@ A refusal for a reverted merge still hides that trial's cells, since it names no
 The stricter property found [a second effect of an open bug](bugs/sample_sent_anew_conflicts_with_an_older_copy.md) at seed 97.
 The other seeds up to 130 pass, with 1,113 copies, 30 refused relays and 1,914 pairs of merges, in which 58 cells were excused.
 A first draft also failed at seeds 16, 54, 83 and 84. `copying.md` allows each outcome, so three exceptions were added: a pin that shows a withdrawn sample, a restored row's keys, and an older pin that is sent late.
+
+### The ruling on those changes
+
+A model that wrote none of them compared both sides of the change, by reading.
+
+| change | ruling | how |
+| --- | --- | --- |
+| Unseen removals | Stricter, but for one case | Another value is never excused. But a removal that only the sender has was an excuse only if the pin showed the sample, and now also if it does not. `copying.md` allows that: a copy carries no removal from before the first copy, or of a sample that came and went between two. |
+| Stale cells | Stricter | It is the row of `undoing.md` on subsets, which `prefer` does not settle. |
+| Refusals | Stricter | A restored row's keys are excused only beside a conflict on that row, which needs its own excuse, and only with a value that the row had there. `copying.md` says so. A reverted merge hides no more cells than before. |
+| Refused relays | Stricter | The old demand stays. Both kinds of gap are in `copying.md`. |
+| `test_corpus_after_a_copy.py` | As strict | Only the wrong answer was given up. The sender's answer stayed a plain demand. |
+| `test_starvation.py`, `test_backups.py` | As strict | No demand, limit or seed changed, and a story's error is still raised. |
 
 ## Later changes
 

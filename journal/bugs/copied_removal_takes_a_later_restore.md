@@ -10,4 +10,4 @@
 
 An equal rerun is the very put that the sender removed, so it still goes, and is counted. One store would refuse it if it came later. Removals that 0.7.0 copied have no mark.
 
-**Test.** `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`, and the one after it.
+**Test.** `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`, and the one after it. The equal rerun breaks the promise of a `Conflict`, so `test_a_copied_detach_conflicts_with_a_later_equal_rerun` is an expected failure.

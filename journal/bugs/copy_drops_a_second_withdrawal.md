@@ -6,6 +6,6 @@
 
 **Cause.** A copy asks only whether an id is withdrawn in the shared pin, and not by which withdrawals.
 
-**Fix.** None yet.
+**Fix.** None yet. One try removed the id again if its history in the pin had a removal that the shared pin lacked. The first merge then gave a `Conflict`, which is safe. It was not kept: it reads two histories for every id ever withdrawn, at every copy, and there was no time to test it on removals that come home. Asking only about the ids that commits since the shared pin removed is left to try.
 
-**Test.** `scripts/copy_drops_a_second_withdrawal.py`.
+**Test.** `test_a_second_withdrawal_arrives_after_the_first_is_reverted`, an expected failure, and `scripts/copy_drops_a_second_withdrawal.py`.

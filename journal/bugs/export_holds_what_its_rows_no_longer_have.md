@@ -14,6 +14,6 @@ The request `PastRows` now gives the words of its earlier rows. A digest of the 
 That missed a subset merged into a branch that never had the earlier rows, so the commit that wrote each row is asked too. It also kept an alignment of phones alone, and dropped phones when a gender `M` was corrected.
 It still kept the phones of a word that was aligned as `<unk>`, and Chinese that `custom` had divided into words. A copy has no earlier rows, so [its sender names the fields](../what-a-copy-cannot-know.md).
 
-**Not caught.** A copy in another column of the corpus, such as `normalized_text`. An edit of `supervisions` alone is overruled by `text`.
+**Not caught.** A copy in another column of the corpus, such as `normalized_text`. An edit of `supervisions` alone has [its own page](export_overrules_an_edit_of_supervisions.md).
 
 **Test.** `tests/corpus/test_export_leaks_nothing.py`.

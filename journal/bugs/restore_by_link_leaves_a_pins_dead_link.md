@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `scripts/restore_by_link_leaves_a_pins_dead_link.py`.
+**Test.** `test_a_restore_by_link_mends_the_link_of_a_pin`, an expected failure, and `scripts/restore_by_link_leaves_a_pins_dead_link.py`.

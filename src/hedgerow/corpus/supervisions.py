@@ -1,8 +1,12 @@
-"""A Lhotse cut's row has its words twice: in columns, and in its supervisions. The columns count."""
+"""A Lhotse cut's row has its words twice: in columns, and in its supervisions. The columns count, unless only
+the supervisions were edited.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import json
+from collections.abc import Container, Sequence
+from contextlib import suppress
 from typing import Any
 
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS, Rewording, without_words, words_in
@@ -47,8 +51,31 @@ def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> li
         channels = sorted({channel for one in supervisions for channel in one["channel"] or ()})
         joined = {"start": start, "duration": round(end - start, 9), "channel": channels, "custom": None}
         supervisions = [supervisions[0] | said_columns(supervisions) | joined]
-    changes |= {"alignment": None} if "text" in changes else {}
-    return [one | changes | {"custom": without_words(one["custom"], gone)} for one in supervisions]
+    return without_replaced([one | changes for one in supervisions], changes, gone)
+
+
+def edited_alone(
+    supervisions: list[dict[str, Any]], columns: dict[str, Any], pasts: list[dict[str, Any]]
+) -> dict[str, Any]:
+    """What the supervisions now say, for each column that never changed and that earlier ones agreed with."""
+    now, agreed = said_columns(supervisions), set[str]()
+    for past in pasts:
+        with suppress(TypeError, ValueError):
+            if are_lhotses(then := json.loads(past["supervisions"])):
+                agreed |= columns.keys() - _changes(then, columns).keys()
+    return {
+        name: now[name]
+        for name in agreed
+        if now[name] != columns[name] and all(past[name] == columns[name] for past in pasts)
+    }
+
+
+def without_replaced(
+    supervisions: list[dict[str, Any]], names: Container[str], gone: Rewording
+) -> list[dict[str, Any]]:
+    """Less the alignments and custom fields that repeat the earlier words of these columns."""
+    cleared = {"alignment": None} if "text" in names else {}
+    return [one | cleared | {"custom": without_words(one["custom"], gone)} for one in supervisions]
 
 
 def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, Any]) -> list[dict[str, Any]]:

@@ -7,12 +7,25 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from hedgerow import Snapshot
-from hedgerow.client.reading.replaced_words import SAID_COLUMNS, left_out, without_words
+from hedgerow.client.reading.replaced_words import (
+    SAID_COLUMNS,
+    Rewording,
+    left_out,
+    pasts_of,
+    without_words,
+    words_in,
+)
 from hedgerow.corpus import cutting, places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS
-from hedgerow.corpus.supervisions import are_lhotses, corrected, replaced_words
+from hedgerow.corpus.supervisions import (
+    are_lhotses,
+    corrected,
+    edited_alone,
+    replaced_words,
+    without_replaced,
+)
 
 _MOST_NOTES = 20
 
@@ -28,12 +41,27 @@ def with_current_words(rows: pa.RecordBatch, snapshot: Snapshot, notes: list[str
     if said := [name for name in SAID_COLUMNS if name in rows.schema.names and name in _said_in(rows.schema)]:
         supervisions = rows["supervisions"].to_pylist()
         customs = rows["custom"].to_pylist() if "custom" in texts else [None] * len(rows)
-        is_changed = False
-        for at, row in enumerate(cells_of(rows.select(said)) if any(map(are_lhotses, supervisions)) else ()):
-            if are_lhotses(old := supervisions[at]) and (new := corrected(old, row)) is not old:
-                supervisions[at], customs[at] = new, without_words(customs[at], replaced_words(old, row))
-                is_changed = True
-        if is_changed:
+        cells = list(cells_of(rows.select(said))) if any(map(are_lhotses, supervisions)) else []
+        differing = [
+            at
+            for at, row in enumerate(cells)
+            if are_lhotses(old := supervisions[at]) and corrected(old, row) is not old
+        ]
+        ids, followers = [rows["id"][at].as_py() for at in differing], set[str]()
+        for at, pasts in zip(
+            differing, pasts_of(snapshot.session, snapshot.id, ids, "supervisions"), strict=True
+        ):
+            old, row = supervisions[at], cells[at]
+            row |= (edits := edited_alone(old, {name: row[name] for name in texts & row.keys()}, pasts))
+            followers.update(edits)
+            was = words_in([past[name] for past in pasts for name in row])
+            gone = Rewording(was, words_in([*row.values()]))
+            old, customs[at] = without_replaced(old, edits, gone), without_words(customs[at], gone)
+            supervisions[at] = corrected(old, row)
+            customs[at] = without_words(customs[at], replaced_words(old, row))
+        for name in followers:
+            rows = _with(rows, name, [row[name] for row in cells])
+        if differing:
             rows = _with(rows, "supervisions", supervisions)
             rows = _with(rows, "custom", customs) if "custom" in texts else rows
     rows, fields = left_out(rows, snapshot.session, snapshot.id)

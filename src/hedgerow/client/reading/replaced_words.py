@@ -8,7 +8,7 @@ import json
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from functools import cache, lru_cache
 from itertools import pairwise
@@ -61,16 +61,23 @@ def left_out(rows: pa.RecordBatch, session: Session, commit: str) -> tuple[pa.Re
     names, fields = columns_in(rows.schema), set[str]()
     cells = rows.select(names).to_pylist()
     asked = [row for row in cells if row.get("alignment") or row.get("custom")]
-    for start in range(0, len(asked), _ROWS_AT_ONCE):
-        part, pasts = asked[start : start + _ROWS_AT_ONCE], defaultdict[str, list[dict[str, Any]]](list)
-        ids = pa.table({"id": [row["id"] for row in part]})
-        for past in session.fetch(PastRows(commit, list(SAID_COLUMNS)), ids).to_pylist():
-            pasts[past["id"]].append(past)
-        fields.update(*(_trim(row, pasts[row["id"]]) for row in part))
+    for row, pasts in zip(asked, pasts_of(session, commit, [row["id"] for row in asked]), strict=True):
+        fields |= _trim(row, pasts)
     for name in {field.partition(".")[0] for field in fields}:
         at = rows.schema.get_field_index(name)
         rows = rows.set_column(at, rows.schema.field(at), pa.array([row[name] for row in cells], pa.string()))
     return rows, fields
+
+
+def pasts_of(session: Session, commit: str, ids: list[str], *more: str) -> Iterator[list[dict[str, Any]]]:
+    """For each id, the `SAID_COLUMNS` of the rows that it has had, and `more` columns."""
+    for start in range(0, len(ids), _ROWS_AT_ONCE):
+        part, pasts = ids[start : start + _ROWS_AT_ONCE], defaultdict[str, list[dict[str, Any]]](list)
+        for past in session.fetch(
+            PastRows(commit, [*SAID_COLUMNS, *more]), pa.table({"id": part})
+        ).to_pylist():
+            pasts[past["id"]].append(past)
+        yield from (pasts[id] for id in part)
 
 
 def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:

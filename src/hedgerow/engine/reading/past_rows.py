@@ -1,5 +1,6 @@
 """Every row that some ids have had, so that an export can tell which words a correction replaced."""
 
+import json
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -35,6 +36,10 @@ async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: 
         for name, column in found.items():
             if name in texts and column.type in (pa.string(), pa.large_string()):
                 texts[name][group] = column.to_numpy(zero_copy_only=False)
+            elif (
+                name in texts and pa.types.is_list(column.type) and pa.types.is_struct(column.type.value_type)
+            ):
+                texts[name][group] = [json.dumps(cell, default=str) for cell in column.to_pylist()]
     messages = [
         each.message[:_MESSAGE_CHARACTERS] if isinstance(each, Commit) else None
         for each in await writers(engine, rows)
