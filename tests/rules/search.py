@@ -72,7 +72,7 @@ def written(ours, content, policy, removals):
 @cache
 def merged(ours, theirs):
     a, b = CELLS[ours], CELLS[theirs]
-    both, back = (rule(*pair, "merge", None) for pair in ((a, b), (b, a)))
+    both, back = (rule(*pair, "merge", Occasion(time=0, salt=b"")) for pair in ((a, b), (b, a)))
     assert both == back, "law 3: the direction matters"
     if both == "differs":
         assert a.content and b.content and a.content != b.content, "law 8: there are no rivals"
