@@ -163,7 +163,9 @@ def test_older_refs_are_refused_until_the_newer_are_back(tmp_path, age):
     shutil.copytree(path, tmp_path / "new")
     put_refs(tmp_path / "old", path)
 
-    with pytest.raises(hedgerow.WrongStore, match=r"older than the objects.*hedgerow accept-refs"):
+    # A first stamp renames the history.
+    cause = "another copy of the refs has written" if age is unmark else "older than the objects"
+    with pytest.raises(hedgerow.WrongStore, match=f"{cause}.*hedgerow accept-refs"):
         start(path)
 
     put_refs(tmp_path / "new", path)
