@@ -51,6 +51,10 @@ def call_through(instance, wrapper, method, *arguments):
     return wrapper(method, instance, *arguments)
 
 
+class NothingMoved(AssertionError):
+    """Every command was refused, so the storm shows nothing."""
+
+
 class OperatedStorm(Storm):
     def __init__(self, world):
         super().__init__(world, [*ALL_FAULTS, "fill", "lose a gift"], operate=type(self).give_commands)
@@ -236,7 +240,8 @@ class OperatedStorm(Storm):
         await asyncio.sleep(15 + DEAD_SECONDS * bool(self.away))
         for machine in self.machines:
             machine.capacity_bytes = None
-        assert any("recorded" in it for it in self.operator.said), self.operator.said
+        if not any("recorded" in it for it in self.operator.said):
+            raise NothingMoved(self.operator.said)
         await self.recover()
         for it in self.world.map.machines:  # Beside one that nobody can stand in for, no node becomes whole.
             is_awaited = any(each.handlers and not each.is_whole() for each in self.machines)
@@ -349,6 +354,8 @@ def test_a_planted_fault_is_caught(complaint):
     for seed in range(20):
         try:
             run(storm, LAYOUTS[1], seed, [planted])
+        except NothingMoved:
+            continue
         except Broken as error:
             if complaint in str(error):
                 return
