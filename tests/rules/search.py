@@ -72,7 +72,7 @@ def written(ours, content, policy, removals):
 @cache
 def merged(ours, theirs):
     a, b = CELLS[ours], CELLS[theirs]
-    both, back = (rule(*pair, "merge", Occasion(time=0, salt=b"")) for pair in ((a, b), (b, a)))
+    both, back = (rule(*pair, "merge", Occasion(0, b"")) for pair in ((a, b), (b, a)))
     assert both == back, "law 3: the direction matters"
     if both == "differs":
         assert a.content and b.content and a.content != b.content, "law 8: there are no rivals"
@@ -98,7 +98,7 @@ def merged(ours, theirs):
                 assert side.withdrawals() <= other.removals.keys(), "law 2: it comes back unseen"
         assert both.content or not (a.content and b.content), "law 3: it drops what both sides have"
         assert both.content in (None, a.content, b.content), "law 3: it shows what neither side shows"
-        assert rule(a, both, "merge", None) == both, "law 8: merging back does not end the same"
+        assert rule(a, both, "merge", Occasion(0, b"")) == both, "law 8: merging back does not end the same"
         if a.content not in (None, both.content):
             is_removed = any(each.content == a.content for each in b.removals.values())
             assert is_removed or names(a) <= b.past, "law 2: it gives way to someone who never had it"
