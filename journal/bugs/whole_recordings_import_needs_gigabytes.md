@@ -11,3 +11,5 @@
 **Cost.** Such files are read one at a time. Each row still reads its recording again.
 
 **Test.** `test_large_recordings_are_not_read_ahead_of_the_writes` in `tests/corpus/test_corpus_memory.py`.
+
+**It came back** after 0.7.0, at 2.3 GiB against 0.3, and a model that reran the scripts of earlier bugs found it. So that its times are checked, an uncut part stays a `Segment`, and `payloads._size` judged it by the part's length. It now goes by the recording's size. The test covers parts too.

@@ -143,7 +143,7 @@ def _origin(audio: Audio) -> Span | None:
 
 def _size(audio: Audio) -> float:
     """Roughly, before it is read."""
-    if isinstance(audio, Segment) and audio.duration is not None:
+    if isinstance(audio, Segment) and audio.duration is not None and not audio.is_uncut:
         return audio.duration * _BYTES_A_SECOND
     if isinstance(recording := recording_of(audio), Span):
         return recording.size or 0
