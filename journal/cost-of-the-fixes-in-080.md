@@ -84,3 +84,32 @@ The commands were level, but for a second large `link absorb`: 674 and 1,074. So
 | M4A | 0.26, 1.10 | refused, 6.58 | refused, 6.93 |
 
 A decoder's warnings pushed the other lines out of the kept output. Moves, `check`, copies, and reads with a named token were not timed.
+
+## Again, with `40e9a747`
+
+Medians of three in turn, 0.7.0 first. `everyday.py --nodes 3`, in ms:
+
+| | small | large |
+| --- | --- | --- |
+| Write | 11, 12 | 118, 93 |
+| Attach | 14, 17 | 80, 83 |
+| Merge | 11, 11 | 12, 11 |
+| 100 gets | 374, 449 | 326, 408 |
+| Remove | 34, 31 | 273, 537 |
+| Its revert | 35, 43 | 358, 1,843 |
+| `enrich`, 5 ms a batch | 76, 69 | 3,537, 4,436 |
+| `import` of WAV | 1,173, 1,054 | 2,023, 1,735 |
+| `link absorb` | 652, 597 | 1,741, 1,811 |
+| `export` | 807, 768 | 1,192, 1,264 |
+
+`importing.py 2`, 192 rows, in seconds:
+
+| | whole clips | parts in order | parts shuffled |
+| --- | --- | --- | --- |
+| WAV | 0.35, 0.34 | 0.37, 0.46 | 0.32, 0.41 |
+| FLAC | 0.30, 0.30 | 0.48, 0.58 | 0.43, 0.53 |
+| MP3 | 0.11, 0.12 | 0.66, 0.88 | 0.64, 0.75 |
+| Vorbis | 0.16, 0.14 | 0.61, 2.88 | 0.45, 0.85 |
+| Opus | 0.16, 0.16 | 1.25, 5.09 | 1.24, 3.69 |
+
+The main job, for 25 s on five nodes, had no wrong answer. It made 290, 355 and 199 cycles a second on 0.7.0, and 379, 116 and 132 now. That settles nothing: in the last three runs the host kept the cores waiting, for 227 to 617 s in all, against 14 s in each of the first two.

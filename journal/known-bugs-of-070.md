@@ -180,3 +180,7 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 
 - `test_a_writer_harms_nothing_wherever_it_is_paused_while_others_take_turns` failed once on an overloaded machine: the woken writer gave no answer and no traceback. A `SIGBUS` from a mapped file on FUSE is a guess.
 - `test_a_node_with_the_disk_of_another_store_stands_aside` failed twice under overload on an unfinished tree. [An impatient `up`](bugs/up_gave_up_on_a_member_that_was_starting.md) may have been the cause.
+
+## The scripts of earlier releases' bugs
+
+174 of 182 were right on `a14cd2c6`. Six give no verdict on 0.7.0 either. One showed that whole recordings took gigabytes again, which is fixed. In `a_burst_of_conflicts_holds_the_journal` no loop was held, but there was one election, on overloaded cores.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `scripts/loader_whose_state_is_its_epoch_cannot_resume_at_all.py`.
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, expected to fail, and `scripts/loader_whose_state_is_its_epoch_cannot_resume_at_all.py`.

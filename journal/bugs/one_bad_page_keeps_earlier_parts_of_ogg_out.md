@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `scripts/one_bad_page_keeps_earlier_parts_of_ogg_out.py`.
+**Test.** `tests/corpus/test_parts_before_damage.py`, expected to fail, and `scripts/one_bad_page_keeps_earlier_parts_of_ogg_out.py`.
