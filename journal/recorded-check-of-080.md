@@ -41,3 +41,20 @@ Most faults hit up to a largest minority, often while a machine was added, retir
 - Founders that hear only each other, and `log(id=)`. Both are known issues.
 
 Reading the code found [one bug](bugs/gc_fails_on_a_cluster_whose_disk_another_program_filled.md), and left [some leads](leads-080-recorded-check.md).
+
+## Again, after later fixes
+
+Another model that had written none of the code repeated it, in shorter runs. No write was lost, no answer was wrong, and each judge caught all 19 planted records.
+
+| commit | nodes | stress on | faults and changes | records | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `40e9a747` | 1 to 5 | Replacements, power cuts and old disks | 24 | 14,492 | Pass |
+| `0e1f67e9` | A folder | Three programs at once | 32 | 7,594 | Pass |
+| `0e1f67e9` | 3, then 5 to 7 | Founders put back, clocks and old disks | 13 | 9,984 | Pass |
+| `023033b8` | A folder | Three programs at once | 20 | 3,997 | Pass |
+| `023033b8` | 3, then 9 to 11 | Power cuts of all, with old disks or all three founders put back | 9 | 4,785 | Pass |
+| `b3cf7d9f` | 3 to 5 | Replacements, and a power cut in a move | 6 | 3,074 | Pass |
+| `b3cf7d9f` | 15 to 16 | Seven founders put back in a move | 2 | 2,165 | Pass |
+
+The counts include turns in which no node could be spared for a fault: five in the first run, and two in the sixth.
+The last two runs shared six cores. The 16 nodes took 197 s of the 200 allowed to become whole, which left no time for a power cut.
