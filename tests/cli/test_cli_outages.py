@@ -138,7 +138,8 @@ from hedgerow.util.threads import Pool
 
 def start(thread, start=threading.Thread.start):
     start(thread)
-    raise KeyboardInterrupt
+    if threading.current_thread() is threading.main_thread():  # Ctrl-C reaches no other.
+        raise KeyboardInterrupt
 
 threading.Thread.start, pool = start, Pool(1)
 pool.submit(int)"""
