@@ -40,7 +40,7 @@ With 64 KiB a clip's read would grow by half. Checksums between the blocks would
 A healthy read needs none of them, since its `Span` has a check of its own. Each is seeded by the header and the block's place, so a sound block of another fragment fails.
 
 **We then dropped the blocks, for one checksum of the body.** No reader needed them: if a decoded range fails its check, the holders verify their fragments, as they must anyway for repair.
-A header of one size also lets a holder find a range with no arithmetic. The loss: an object with damage in more than f fragments, each in another block, cannot be pieced together.
+A header of one size also lets a holder find a range with no arithmetic. The loss: an object with damage in more than f fragments, each in another block, could not be pieced together. 0.8.0 [does it by the code itself](bugs/scattered_damage_loses_an_object.md).
 
 ## k
 

@@ -99,7 +99,7 @@ Models that had written none of the code listed these, under the labels below. A
 | N15 | Writes that share a slow disk look hung | Fixed | `test_nor_are_large_writes_that_share_a_slow_disk` |
 | N16 | Old undos refuse more | Allowed | `undoing.md` and the changelog list both, with a way out. |
 | N17 | Exports of a copy drop doubted fields | Allowed | `exporting.md`: with a note. `test_a_copy_that_names_no_fields_exports_only_the_words_of_its_rows` |
-| N18 | Scattered damage is not pieced together | Open | `test_the_object_is_pieced_together`† |
+| N18 | Scattered damage is not pieced together | Fixed | `test_the_object_is_pieced_together_and_then_mended`, and on real nodes [a script](bugs/scattered_damage_loses_an_object.md) |
 | N23 | Attaching a stale value leaves it stale | Allowed | It repeats. `concepts.md`: a write leaves what is equal. |
 | U1 to U3 | An object beyond repair, with seed 811 | Not seen | In [runs of that seed](faults-while-machines-change.md#the-runs-of-080) for 150 and 480 s. Its [likeliest cause](bugs/kept_garbage_passes_for_a_loss.md) is fixed: `test_unreadable_garbage.py`. |
 | U4 | 34 objects short, with no word from `status` | Not seen | In those runs, under T1's stricter check. Its own seed, 701, was not run. |

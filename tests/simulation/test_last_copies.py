@@ -210,7 +210,8 @@ def test_a_cluster_does_not_shrink_by_itself_below_the_copies_that_have_a_damage
         world.published[name] = data
         await asyncio.sleep(5)
         for at, machine in enumerate(world.machines.values()):
-            spoil(machine, name, data[100 * at : 100 * at + 100])
+            for page in {0, 100, 200} - {100 * at}:  # Each is sound on one machine, so no vote finds it.
+                spoil(machine, name, data[page : page + 100])
         world.retire("a b")
         await world.until(world.stranded)
         assert not world.has_moved()

@@ -1,9 +1,11 @@
 """Reads objects from where the map suggests. If that fails it asks every machine, and may prove that they are gone."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from typing import Any, TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
@@ -19,6 +21,7 @@ from hedgerow.cluster.replicas.turns import Turns
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.keys import WHOLE, key_of
+from hedgerow.storage.coding.piecing import can_outvote, piecings
 from hedgerow.storage.gathering import Wanted
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, epoch_of, is_intact, passes
 from hedgerow.util.tasks import Cache, abandon, spawn
@@ -131,7 +134,7 @@ class Reader:
 
     async def _inquire(self, failed: list[Search]) -> dict[Search, Bytes]:
         """First by what machines have, then by what they have verified, and last by the name alone."""
-        found: dict[Search, Bytes] = {}
+        found, wholes = dict[Search, Bytes](), dict[str, Bytes | None]()
         for method in SKIM, REPORT:
             names = sorted({search.name for search in failed})
             findings = await self._inquiry.find(
@@ -139,7 +142,9 @@ class Reader:
             )
             for name, finding in findings.items():
                 if finding.state == "absent" or (method is REPORT and not finding.is_readable):
-                    raise self._failure(name, finding)
+                    wholes[name] = await self._decode(name) if _may_be_pieced(finding) else None
+                    if wholes[name] is None:
+                        raise self._failure(name, finding)
             again = [self._follow(it, findings[it.name]) for it in failed]
             await self._asker.run(again, partial(bool, method is SKIM))
             for first, search in zip(failed, again, strict=True):
@@ -150,7 +155,8 @@ class Reader:
             if not (failed := [search for search in failed if search not in found]):
                 return found
         for name in sorted({search.name for search in failed}):
-            whole = await self._decode(name)
+            if (whole := wholes.get(name) or await self._decode(name)) is None:
+                raise Unavailable(f"no intact copy of object {name} can be read")
             for search in (it for it in failed if it.name == name):
                 span = search.span
                 found[search] = whole[span.offset : span.offset + span.length] if span else whole
@@ -176,9 +182,9 @@ class Reader:
         lead_for = partial(_lead, map.layout, name, nearness)
         return Search(name, failed.span, failed.size_bytes, iter(leads.values()), lead_for)
 
-    async def _decode(self, name: str) -> Bytes:
-        """A fragment may be sound, and yet have been made wrongly."""
-        kept: dict[str, Bytes] = {}
+    async def _decode(self, name: str) -> Bytes | None:
+        """A fragment may be sound, and yet have been made wrongly. One that is damaged is mostly right."""
+        kept: list[tuple[str, Bytes]] = []
         finding = (await self._inquiry.find(SKIM, [name]))[name]
         for id, found in finding.found.items():
             for key in (key_of(name, held) for held in found.sound):
@@ -186,12 +192,12 @@ class Reader:
                     [data] = await Patience().wait(
                         node := self._live.node(id), FETCH.call(self._peers, node, [key])
                     )
-                    kept |= {key: data} if data is not None and fragments.is_sound(key, data) else {}
+                    kept += [] if data is None else [(key, data)]
 
-        def work() -> Bytes:
-            for whole in filter(partial(is_intact, name), fragments.decodings(kept)):
-                return whole
-            raise Unavailable(f"no intact copy of object {name} can be read")
+        def work() -> Bytes | None:
+            sound = {key: data for key, data in kept if fragments.is_sound(key, data)}
+            guesses = chain(fragments.decodings(sound), piecings(kept))
+            return next(filter(partial(is_intact, name), guesses), None)
 
         return await asyncio.to_thread(work)
 
@@ -215,6 +221,11 @@ class Reader:
                 await REPORT.call(self._peers, self._live.node(id), [name])
         finally:
             self._reports.remove((id, name))
+
+
+def _may_be_pieced(finding: Finding) -> bool:
+    counts = Counter(held.k for it in finding.found.values() for held in (*it.sound, *it.damaged))
+    return any(can_outvote(k, count) for k, count in counts.items())
 
 
 def _likely_size(span: Span | None) -> int:
