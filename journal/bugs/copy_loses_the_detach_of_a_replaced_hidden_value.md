@@ -1,0 +1,11 @@
+# A copy loses the detach of a hidden value that was replaced first
+
+**Found by** a model that tested the last fixes of 0.8.0.
+
+**It showed** as a detached value that returned in both stores, with no warning. Between two copies the lab replaced a value, detached it and removed its row. The laptop restored the row, which showed the first value, and its copy back wrote that into the lab. One store leaves it missing. New audio hides a value likewise. 0.7.0 has it too.
+
+**Cause.** `_take_back` asks whether the sender keeps out the very content that the receiver hides. The detach took only its successor.
+
+**Fix.** None yet.
+
+**Test.** `scripts/copy_loses_the_detach_of_a_replaced_hidden_value.py`.
