@@ -64,6 +64,19 @@ Lightning restores no loader's state from an epoch's end. From its last step, it
 Where loaders are reloaded, a first draft guessed by the collector's list of objects whether `train_dataloader` keeps its dataset. Having Lightning reload after the replay needs no guess.
 An unbroken run begins a reloaded loader twice and a resumed one once. That is Lightning's doing, and gives a shuffle another order.
 
+### Where the last batch does not come again
+
+A state may be just the epoch, or lack an order or a buffer. To refuse those broke programs of 0.7.0. A model ran 22 loaders, with and without a limit and `max_steps`, from four ends of epochs each.
+
+| option | result |
+| --- | --- |
+| Load what Lightning saved, as 0.7.0 did | Exact for a state that is the epoch, but only from a last step. With a place in the state, the next epoch had too few steps. It is also the first rank's alone. |
+| Leave the replayed pass, and begin another | Skips an epoch's order if the state is the epoch. |
+| See what the loader does with the states of the pass's end (chosen) | 20 loaders resumed at every end as if unbroken, or with whole epochs where nothing holds the order. The other two did so or were refused. |
+
+A state that no batch changed is simply loaded. After a whole pass, one that gives over half an epoch is the next epoch's, and finding that out reads so much. After a limit, a few first batches show whether a new pass starts again, goes on, or ignores the state.
+A first draft took one probe for proof of starting again, and skipped rows of a stream that had just wrapped round.
+
 ## The other ranks
 
 Lightning writes the first rank's checkpoint alone. A gather in `on_save_checkpoint` was not built: a rank that saves alone, as after an exception, would hang before it wrote. The parts go through the process group's store, and the first rank waits 60 s at most, or 3 s after an exception or the fit.

@@ -6,6 +6,10 @@
 
 **Cause.** `Ledger._carry_over` needs the ended epoch's last batch again. Such a state leads to the next epoch instead.
 
-**Fix.** None yet.
+With no length, such a loader was not refused, and skipped one epoch's order.
 
-**Test.** `tests/pytorch/test_states_of_an_epoch.py`, expected to fail, and `scripts/loader_whose_state_is_its_epoch_cannot_resume_at_all.py`.
+**Fix.** A checkpoint also has each rank's states from after the pass's first batch and from its end. [Where the replay misses](../a-loader-proves-its-place.md#where-the-last-batch-does-not-come-again), what the loader does with those decides.
+
+**Still refused** under `limit_train_batches`: two such loaders of which one cycles, and a state without its buffer whose stream wraps round within three batches of the end of the epoch.
+
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, and `scripts/loader_whose_state_is_its_epoch_cannot_resume_at_all.py`.

@@ -13,6 +13,8 @@ A loader with a state of its own should go on at the next batch. Two kinds of `S
 
 **Fix** of the draws. If the indexes repeat and the rows do not, the batch is made again, up to 24 times. It is refused only if a row that the checkpoint lacks comes every time, as under a `Subset` that was drawn anew. A changed mapping whose rows are all drawn by chance cannot be told.
 
-Draws from a generator that each pass seeds alike, and that no state holds, are still refused. They give the same other row every time, just as a changed `Subset` does.
+**Fix** of a loader's or sampler's own `generator`. torchdata's state lacks it, so a later epoch was refused, or those after a resume had other orders. The checkpoint now holds it.
 
-**Test.** `tests/pytorch/test_proofs_of_place.py`.
+A dataset's draws from a generator that each pass seeds alike, and that no state holds, are still refused. They give the same other row every time, just as a changed `Subset` does. A resume would repeat the epoch's first draws, so this refusal is right.
+
+**Test.** `tests/pytorch/test_proofs_of_place.py` and `test_states_of_an_epoch.py`.

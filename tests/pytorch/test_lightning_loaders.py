@@ -247,6 +247,8 @@ def as_of_0_7(path):
     )
     for name in "told", "spent", "has_ended", "layout", "holds_batches", "world_size", "others":
         del saved[name]
+    for name in "given", "early", "final", "seeds", "drawn":
+        del saved[name]
     return checkpoint, saved
 
 

@@ -76,7 +76,7 @@ def test_however_the_checkpoint_was_saved(pin, tmp_path, how, reloads):
 def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin, path):
     class Forgetful(Spanning):
         def state_dict(self):
-            return {"at": 7}
+            return {"at": self.at + 5}
 
     fit(lambda *_: Forgetful(pin), path, "end", limit_train_batches=2)
     with pytest.raises(hedgerow.InvalidInput, match="the end of the one before"):

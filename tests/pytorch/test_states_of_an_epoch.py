@@ -1,14 +1,35 @@
-"""A loader whose state is the generator of its shuffles."""
+"""Between two epochs, a state need not give the last batch again."""
+
+import random
+from itertools import islice
 
 import pytest
 
 import hedgerow
 
-lightning = pytest.importorskip("lightning")
-torch = pytest.importorskip("torch")
+pytest.importorskip("lightning")
+
+import torch
+from test_composed_loaders import assert_resumes, moved, path, pin  # noqa: F401
+from test_lightning_loaders import ROWS, fit
+from test_lightning_stops import StatefulLoader
+from torch.utils.data import DataLoader, WeightedRandomSampler, default_collate
+
+from hedgerow.torch import IterableDataset, MapDataset
+
+# ruff: noqa: F811
+pytestmark = pytest.mark.filterwarnings("ignore")
+ENDS = pytest.mark.parametrize(("stop", "limit"), [(8, None), ("end", None), (5, 5), ("end", 5)])
 
 
-class Loader(torch.utils.data.DataLoader):
+def seeded():
+    return torch.Generator().manual_seed(0)
+
+
+class Shuffled(DataLoader):
+    def __init__(self, pin, size=2):
+        super().__init__(MapDataset(pin, ["n"]), size, shuffle=True, generator=seeded())
+
     def state_dict(self):
         return {"generator": self.generator.get_state()}
 
@@ -16,35 +37,102 @@ class Loader(torch.utils.data.DataLoader):
         self.generator.set_state(state["generator"])
 
 
-class Model(lightning.LightningModule):
-    def __init__(self):
-        super().__init__()
-        self.weight, self.seen = torch.nn.Parameter(torch.zeros(1)), []
+class Counting:
+    """It has no length, and counts its epochs."""
 
-    def training_step(self, batch):
-        self.seen.append(batch["id"])
-        return self.weight.sum()
+    def __init__(self, pin):
+        self.pin, self.state = pin, {"epoch": 0}
 
-    def configure_optimizers(self):
-        return torch.optim.SGD(self.parameters(), 0.1)
+    def __iter__(self):
+        self.state["epoch"] += 1
+        return iter(moved(self.pin, self.state["epoch"], 0, batch_size=2))
 
+    def state_dict(self):
+        return dict(self.state)
 
-def fit(rows, folder, checkpoint=None):
-    loader = Loader(rows, 6, shuffle=True, generator=torch.Generator().manual_seed(0))
-    saving = lightning.pytorch.callbacks.ModelCheckpoint(
-        folder, "{step}", every_n_train_steps=8, save_top_k=-1
-    )
-    trainer = lightning.Trainer(max_epochs=3, logger=False, callbacks=[saving], enable_progress_bar=False)
-    trainer.fit(model := Model(), loader, ckpt_path=checkpoint)
-    return model.seen
+    def load_state_dict(self, state):
+        self.state = state
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.InvalidInput, reason="its state repeats no last batch")
-def test_it_resumes_from_an_epochs_last_step(tmp_path):
-    from hedgerow.torch import MapDataset
+class Augmenting(Counting):
+    """Each batch changes its state, which still has no place."""
 
-    store = hedgerow.connect(tmp_path / "store")
-    store.create_branch("main").import_rows({"id": list(map(str, range(48)))})
-    rows = MapDataset(store.pin("main", "run"), ["id"])
-    due = fit(rows, tmp_path)[8:]
-    assert fit(rows, tmp_path, tmp_path / "step=8.ckpt") == due
+    def __iter__(self):
+        self.state["epoch"] += 1
+        rows, order = (
+            MapDataset(self.pin, ["n"]),
+            random.Random(self.state["epoch"]).sample(range(ROWS), ROWS),
+        )
+        for at in range(0, ROWS, 2):
+            self.state["draws"] = self.state.get("draws", 0) + 1
+            yield default_collate([rows[each] for each in order[at : at + 2]])
+
+
+class Buffering(Counting):
+    """Its state lacks the rows that it holds."""
+
+    def __iter__(self):
+        self.state["read"], held = self.state.pop("skip", 0), []
+        for row in islice(IterableDataset(self.pin, ["n"], batch_size=1), self.state["read"], None):
+            self.state["read"] += 1
+            held.append(row)
+            if len(held) == 3:
+                yield held.pop(1)
+        yield from held
+
+    def load_state_dict(self, state):
+        self.state = state | {"skip": state["read"]}
+
+
+class Continuing(Buffering):
+    def __iter__(self):
+        self.state["skip"] = self.state.get("read", 0)
+        return super().__iter__()
+
+
+@pytest.mark.parametrize("max_steps", [-1, 99])
+@ENDS
+@pytest.mark.parametrize("kind", [Shuffled, Counting, Augmenting])
+def test_a_state_with_no_place_resumes_at_an_epochs_end(pin, path, kind, stop, limit, max_steps):
+    assert_resumes(lambda *_: kind(pin), path, stop, limit_train_batches=limit, max_steps=max_steps)
+
+
+@pytest.mark.parametrize("kind", [Shuffled, Counting, Augmenting])
+def test_it_is_refused_inside_an_epoch(pin, path, kind):
+    fit(lambda *_: kind(pin), path, 4)
+    with pytest.raises(hedgerow.InvalidInput, match="other batches"):
+        fit(lambda *_: kind(pin), path)
+
+
+@pytest.mark.parametrize("stop", [4, "end"])
+@pytest.mark.parametrize("kind", [Buffering, Continuing])
+def test_a_state_that_lacks_its_buffer_resumes_where_a_limit_ended_its_pass(pin, path, kind, stop):
+    assert_resumes(lambda *_: kind(pin), path, stop, limit_train_batches=4)
+
+
+@ENDS
+@pytest.mark.parametrize("module", [__name__, StatefulLoader.__module__])
+def test_a_place_in_an_order_that_is_lost_shortens_no_epoch(pin, path, module, stop, limit):
+    def make(*_):
+        (rows := MapDataset(pin, ["n"])).state_dict = dict
+        return type("Loader", (StatefulLoader,), {"__module__": module})(rows, 2, shuffle=True)
+
+    fit(make, path, stop, limit_train_batches=limit)
+    seen = [row for _, rows in fit(make, path, limit_train_batches=limit) for row in rows]
+    assert len(seen) == len(set(seen)) == 2 * (limit or 8)
+
+
+@pytest.mark.parametrize("stop", [3, 8, "end", 11])
+def test_a_samplers_generator_is_kept_though_no_state_holds_it(pin, path, stop):
+    def make(*_):
+        sampler = WeightedRandomSampler([1] * ROWS, ROWS, replacement=False, generator=seeded())
+        return StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=sampler)
+
+    assert_resumes(make, path, stop)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hedgerow.InvalidInput, reason="the shorter one's state changes as it cycles"
+)
+def test_two_states_with_no_place_resume_where_a_limit_ended_their_passes(pin, path):
+    assert_resumes(lambda *_: [Shuffled(pin), Shuffled(pin, 8)], path, 5, limit_train_batches=5)

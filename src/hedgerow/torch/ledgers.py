@@ -7,21 +7,21 @@ in which it restores the loaders' states, and there the `CombinedLoader` that it
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from importlib import import_module
-from itertools import islice
 from typing import Any, Literal, NamedTuple
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
 from hedgerow.torch.callers import caller
+from hedgerow.torch.endings import end_pass
 from hedgerow.torch.feeds import Feed, is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Position, checksum
 from hedgerow.torch.replays import Entry, Replay
-from hedgerow.torch.states import Frozen, Shuffle, shuffles_of
+from hedgerow.torch.states import Frozen, Generators, Shuffle, shuffles_of
 from hedgerow.torch.tallies import Tally
 from hedgerow.torch.witnesses import Witness, checksums, parts_of
 
@@ -48,8 +48,16 @@ class Ledger:
         self._is_first = True
         self._watched: Any = None
         self._shuffles: list[Shuffle] = []
+        self._generators = Generators([])
+        self._seeds: Sequence[Any] = ()
+        """Their states as the present pass began."""
         self._has_ended = False
         """Whether the epoch of the last trained batch has."""
+        self._final: Frozen | None = None
+        """The loaders' states as that epoch left them."""
+        self._latest: Frozen | None = None
+        self._is_as_left = False
+        """Whether the loaders have begun no pass since that batch."""
         self._takes: list[int] = []
         """How many batches the first step of this pass took, and the fewest that a later one did."""
         self._early: list[object] = []
@@ -93,9 +101,12 @@ class Ledger:
     def next_mark(self) -> Mark | None:
         return self._ahead[0].mark if self._ahead else None
 
-    def saved(self) -> dict[str, Any]:
+    def saved(self, is_last: bool) -> dict[str, Any]:
+        """`is_last` says whether the last trained batch was its epoch's."""
         self._settle()
-        mark, states, shuffles, contents, epoch, spent = self._trained
+        if is_last or self._has_ended:
+            self._note_final()
+        mark, states, shuffles, contents, epoch, spent, steps, early, seeds, drawn = self._trained
         first, fewest = (*self._takes, 1, 1)[:2]
         return {
             "mark": mark.plain(),
@@ -104,13 +115,20 @@ class Ledger:
             "contents": contents(),
             "told": epoch,
             "spent": spent,
+            "given": steps,
+            "early": early and early.thawed(),
+            "seeds": seeds,
+            "drawn": drawn,
+            "final": self._final and self._final.thawed(),
             "has_ended": self._has_ended,
             "layout": self._layout,
             "holds_batches": first > fewest,
         }
 
     def load(self, saved: dict[str, Any]) -> None:
-        states = Frozen(saved["states"]) if saved["states"] else None
+        states, early, self._final = (
+            Frozen(saved[name]) if saved[name] else None for name in ("states", "early", "final")
+        )
         self._trained = Entry(
             Mark.saved(saved["mark"]),
             states,
@@ -118,6 +136,10 @@ class Ledger:
             saved["contents"].copy,
             saved["told"],
             tuple(saved["spent"]),
+            saved["given"],
+            early,
+            saved["seeds"],
+            saved["drawn"],
         )
         self._has_ended, self._saved_layout = saved["has_ended"], saved["layout"]
 
@@ -142,6 +164,11 @@ class Ledger:
     def end_epoch(self) -> None:
         self._settle()
         self._has_ended = True
+        self._note_final()
+
+    def _note_final(self) -> None:
+        if self._is_as_left and self._trained.states:
+            self._final = self._frozen()
 
     def _settle(self) -> None:
         while self._steps is not None and self._steps < self._feed.all_steps():
@@ -150,6 +177,7 @@ class Ledger:
             if self._ahead:
                 self._takes = [*self._takes[:1], min([taken, *self._takes[1:]])]
                 self._trained, self._has_ended = [self._ahead.popleft() for _ in range(taken)][-1], False
+                self._final, self._is_as_left = None, True
 
     def _prepare(self) -> None:
         self._watch(self._loop._combined_loader)
@@ -197,6 +225,7 @@ class Ledger:
 
         if self._feed.direct() is None:
             self._shuffles = list(shuffles_of(list(filter(_has_a_state, loader.flattened))))
+            self._generators = Generators(list(filter(_has_a_state, loader.flattened)))
             loader.__class__ = type(
                 kind.__name__,
                 (kind,),
@@ -209,7 +238,7 @@ class Ledger:
             self._watched.__class__ = self._watched._was
         while self._shuffles:
             self._shuffles.pop().close()
-        self._watched = None
+        self._watched, self._is_as_left = None, False
 
     def _is_ours(self) -> bool:
         return self._feed.has_read or bool(self.parts)
@@ -240,6 +269,7 @@ class Ledger:
     def _begin(self, begin: Callable[[], object], fetch: Callable[[], Any]) -> None:
         def begin_anew() -> None:
             self._feed.tally, self._witness = Tally(), Witness()
+            self._seeds = self._generators.states()
             begin()
 
         def go_on() -> None:
@@ -249,11 +279,13 @@ class Ledger:
 
         self._settle()
         self._ahead.clear()
-        self._takes, self._early, self._is_over = [], [], False
+        self._takes, self._early, self._is_over, self._is_as_left = [], [], False, False
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
-        replay = Replay(self._trained, self._watched, self._shuffles, go_on, fetch, self._after)
+        replay = Replay(
+            self._trained, self._watched, self._shuffles, self._generators, go_on, fetch, self._after
+        )
         if self.is_replayed:
-            self._again, _ = replay.run()
+            self._again, self._seeds = replay.run(), self._trained.seeds
             if not self._again:
                 raise InvalidInput(resumes.NOT_REPEATED)
             return
@@ -276,13 +308,9 @@ class Ledger:
         position = self._feed.position
         self._feed.position = Position(replay.entry.epoch, time.monotonic_ns(), True)
         self._tell_samplers(self.sampler_epoch - (self.first_pass == "new"))
-        again, has_ended = replay.run()
-        outdated = time.monotonic_ns()
-        if length_of(self._watched) is None:  # Lightning had read it to its end.
-            steps = replay.entry.mark.number
-            has_ended = has_ended or sum(1 for _ in islice(iter(replay.fetch, None), steps + 1)) <= steps
-        if not (again or has_ended or self._is_reloaded() or all(map(_only_counts, self._watched.flattened))):
+        if not (end_pass(replay, self._final) or self._is_reloaded()):
             raise InvalidInput(resumes.NOT_CARRIED_OVER)
+        outdated = time.monotonic_ns()
         self._tell_samplers(self.sampler_epoch)
         self._feed.position, self.is_carried_over = position._replace(outdated=outdated), True
         self._feed.end_epoch()
@@ -305,6 +333,8 @@ class Ledger:
         mark, before = self._after(last, batch), self._last_batch
         self._last_batch = parts = parts_of(batch[0]) if states and mark.may_be_shuffled() else []
         shuffles, epoch = [each.state for each in self._shuffles], self._feed.position.epoch
+        earlier = self._ahead[-1] if self._ahead else self._trained
+        steps = 1 if self._is_first else earlier.steps + 1
         self._ahead.append(
             Entry(
                 mark,
@@ -313,6 +343,10 @@ class Ledger:
                 lambda: sorted(checksums(parts) - checksums(before)),
                 epoch,
                 tuple(self._spent()),
+                steps,
+                earlier.early if steps > 2 else states if steps == 2 else None,
+                self._seeds,
+                self._generators.states(),
             )
         )
         self._is_first = False
@@ -324,9 +358,8 @@ class Ledger:
     def _frozen(self) -> Frozen | None:
         """A run that saves no checkpoint needs no state that works. One that does meets the error there."""
         with suppress(Exception):
-            return Frozen(
-                self._watched._state_dicts(), (self._ahead[-1] if self._ahead else self._trained).states
-            )
+            self._latest = Frozen(self._watched._state_dicts(), self._latest)
+            return self._latest
         return None
 
     def _after(self, last: Mark, batch: Any) -> Mark:

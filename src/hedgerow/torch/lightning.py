@@ -157,7 +157,7 @@ class _Fit:
                 "began": latest.began._asdict(),
                 "next_epoch": self._epoch if is_between else None,
                 "is_counted": has_ended and not is_cut,
-                **self.ledger.saved(),
+                **self.ledger.saved(_is_last(steps)),
             }
             is_urgent = self.feed not in feeds or sys.exc_info()[0] is not None
             others = ranks.gathered(self.trainer, own, self.trainer.global_step, is_urgent)

@@ -1,12 +1,14 @@
 """Takes loaders with a state back to just before the last batch that was trained on, and has them give it again."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import islice
 from typing import Any, NamedTuple
 
 import torch
 
 from hedgerow.torch.marks import Mark
-from hedgerow.torch.states import Frozen, Shuffle
+from hedgerow.torch.states import Frozen, Generators, Shuffle
 from hedgerow.torch.witnesses import checksums, parts_of
 
 _MOST_REPEATED = 2
@@ -28,6 +30,14 @@ class Entry(NamedTuple):
     """The one that its datasets were told."""
     spent: tuple[bool, ...] = ()
     """Which of several loaders had run out, and begun again. An epoch with no length ends once all have."""
+    steps: int = 0
+    """How many batches its pass had given with it."""
+    early: Frozen | None = None
+    """The states just after that pass's first batch."""
+    seeds: Sequence[torch.Tensor] = ()
+    """The states of the loaders' generators as that pass began."""
+    drawn: Sequence[torch.Tensor] = ()
+    """And just after the batch."""
 
 
 class Replay(NamedTuple):
@@ -35,52 +45,70 @@ class Replay(NamedTuple):
     loader: Any
     """Lightning's `CombinedLoader`."""
     shuffles: list[Shuffle]
+    generators: Generators
     begin: Callable[[], object]
     fetch: Callable[[], Any]
     after: Callable[[Mark, Any], Mark]
 
-    def run(self) -> tuple[Mark | None, bool]:
-        """The batch's new mark if it came again, and otherwise whether the pass has ended."""
+    def run(self) -> Mark | None:
+        """The batch's new mark, if it came again."""
         for shuffle, state in zip(self.shuffles, self.entry.shuffles or (), strict=False):
             shuffle.state, shuffle.repeats = state, True
         try:
-            return self._run()
+            again = self._run()
         finally:
             for shuffle in self.shuffles:
                 shuffle.repeats = False
+        self.generators.restore(self.entry.drawn, is_inside=True)
+        return again
 
-    def _run(self) -> tuple[Mark | None, bool]:
+    def _run(self) -> Mark | None:
         """The same indexes may lead to other rows by chance. They lead elsewhere for good if one comes every time."""
         mark, lasting = self.entry.mark, None
         for _ in range(_MOST_DRAWS):
-            self.loader._load_state_dicts(self.entry.states and self.entry.states.thawed())
-            again, is_same, has_ended = self._draw()
-            if (
-                mark.is_first and not again
-            ):  # Before a pass's first batch, a state may be that of the last one's end.
-                again, is_same, has_ended = self._draw()
+            self.generators.restore(self.entry.seeds)
+            self.load(self.entry.states)
+            again, is_same = self._draw()
+            # Before a pass's first batch, a state may be that of the last one's end.
+            if mark.is_first and not again:
+                again, is_same = self._draw()
             if is_same or not again:
-                return again, has_ended
+                return again
             strangers = again.all_rows() - mark.all_rows()
             if lasting and not lasting & strangers:
-                return again, False
+                return again
             if not (lasting := strangers & (lasting or strangers)):
                 break
-        return None, False
+        return None
 
-    def _draw(self) -> tuple[Mark | None, bool, bool]:
-        """The mark of a batch with its rows or indexes, whether that is the same, and whether the pass ended."""
+    def _draw(self) -> tuple[Mark | None, bool]:
+        """The mark of a batch with its rows or indexes, and whether that is the same."""
         mark, again = self.entry.mark, Mark(0, [], {}, {}, {})
         self.begin()
         for _ in range(_MOST_REPEATED):
             try:
                 batch = self.fetch()
             except StopIteration:
-                return None, False, True
+                break
             again = self.after(again, batch)
             is_same = mark.is_repeated_by(again, batch)
             if is_same and (contents := self.entry.contents()):
                 is_same = not checksums(parts_of(batch[0])).isdisjoint(contents)
             if is_same or mark.has_the_indexes_of(again):
-                return again, is_same, False
-        return None, False, False
+                return again, is_same
+        return None, False
+
+    def load(self, states: Frozen | None) -> None:
+        self.loader._load_state_dicts(states and states.thawed())
+
+    def drain(self, most: int) -> int:
+        """How many more batches the pass gives, up to so many."""
+        return sum(1 for _ in islice(iter(self.fetch, None), most))
+
+    def first(self, states: Frozen | None = None) -> Mark | None:
+        """That of a new pass's first batch, from these states or the loaders' present ones."""
+        self.load(states)
+        self.begin()
+        with suppress(StopIteration):
+            return self.after(Mark(0, [], {}, {}, {}), self.fetch())
+        return None

@@ -2,7 +2,7 @@
 
 import io
 import pickle
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -10,20 +10,23 @@ import numpy as np
 import torch
 from xxhash import xxh3_128_digest
 
-_LARGE_BYTES = 1 << 14
-
 
 class Frozen:
-    """A pickle that shares its large arrays with an earlier one. Most of a buffer is the same from step to step."""
+    """A pickle that shares its arrays with an earlier one. Most of a buffer is the same from step to step."""
 
     def __init__(self, value: object, earlier: "Frozen | None" = None) -> None:
         self._arrays: dict[object, pickle.PickleBuffer] = {}
         self._buffers: list[pickle.PickleBuffer] = []
+        self._names: list[object] = []
         _Pickler(file := io.BytesIO(), self, earlier or self).dump(value)
         self._data = file.getvalue()
 
     def thawed(self) -> Any:
         return pickle.loads(self._data, buffers=self._buffers)
+
+    def equals(self, other: "Frozen | None") -> bool:
+        """It may miss that two are equal, but never takes others for equal."""
+        return other is not None and (self._data, self._names) == (other._data, other._names)
 
     def _is_in_band(self, buffer: pickle.PickleBuffer) -> bool:
         return not (self._buffers and buffer is self._buffers[-1])
@@ -35,18 +38,19 @@ class _Pickler(pickle.Pickler):
         self._frozen, self._known = frozen, earlier._arrays
 
     def reducer_override(self, value: Any) -> Any:
-        if not (name := _name_of_large(value)):
+        if not (name := _name_of(value)):
             return NotImplemented
         buffer = self._known[name] if name in self._known else pickle.PickleBuffer(pickle.dumps(value))
         self._frozen._arrays[name] = buffer
         self._frozen._buffers.append(buffer)
+        self._frozen._names.append(name)
         return pickle.loads, (buffer,)
 
 
-def _name_of_large(value: Any) -> object:
+def _name_of(value: Any) -> object:
     if type(value) in (torch.Tensor, np.ndarray):
         with suppress(RuntimeError, TypeError, ValueError):  # Its bytes are not plain, or not in one piece.
-            if (array := np.asarray(value)).nbytes >= _LARGE_BYTES and not array.dtype.hasobject:
+            if not (array := np.asarray(value)).dtype.hasobject:
                 return (
                     type(value),
                     array.dtype,
@@ -84,3 +88,26 @@ def shuffles_of(loaders: list[Any]) -> Iterator[Shuffle]:
     for loader in loaders:
         with suppress(AttributeError):
             yield Shuffle(getattr(loader.batch_sampler, "sampler", loader.sampler).dataset)
+
+
+class Generators:
+    """Those that loaders and their samplers were given. A loader's state may lack them, as torchdata's does."""
+
+    def __init__(self, loaders: list[Any]) -> None:
+        self._all: list[tuple[torch.Generator, bool]] = []
+        for loader in loaders:
+            samplers = [getattr(loader, name, None) for name in ("sampler", "batch_sampler")]
+            for holder in loader, *samplers, getattr(samplers[1], "sampler", None):
+                generator = getattr(holder, "generator", None)
+                if isinstance(generator, torch.Generator) and all(generator is not it for it, _ in self._all):
+                    self._all.append((generator, bool(getattr(loader, "num_workers", 0))))
+
+    def states(self) -> list[torch.Tensor]:
+        return [generator.get_state() for generator, _ in self._all]
+
+    def restore(self, states: Sequence[torch.Tensor], is_inside: bool = False) -> None:
+        """Inside a pass, a loader with workers may have drawn any way ahead, and is left as it is."""
+        if len(states) == len(self._all):
+            for (generator, has_workers), state in zip(self._all, states, strict=True):
+                if not (is_inside and has_workers):
+                    generator.set_state(state.cpu())
