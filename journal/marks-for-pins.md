@@ -25,9 +25,15 @@ Both losers are in `experiments/`. To make it cheaper, the stamp would have to r
 
 A stamp lists, writes and deletes a mark on every node, or in the bucket. A pin can afford that. A cycle would pay it twice, so we did not build it for branches and deletes.
 
-Instead each member notes how far it has synced, outside `journal/`, after it has acknowledged. An election in which most have been further than the winner reports a loss. One member's word would not do, since its last batch may never have been committed.
-That covers every kind of change, for one unsynced write after each sync. It misses a copy of the last second that is put back after a power cut, or together with that file.
+Instead each member notes how far it has synced, in `high-water`, outside `journal/`. An election in which most have been further than the winner reports a loss. One member's word would not do, since its last batch may never have been committed. That covers every kind of change.
 
-**What can close that gap.** Take two runs that are alike up to some instant. In one the power then fails. In the other a branch is confirmed first, the power fails, and each `journal/` is put back to that instant. A power cut keeps only what was synced. So unless something outside `journal/` is synced before each confirmation, every disk has the same bytes in both runs, and no program can report a loss in just one. If that place is put back too, nothing can.
+**When the note must be durable.** Take two runs that are alike up to some instant. In one the power then fails. In the other a branch is confirmed first, the power fails, and each `journal/` is put back to that instant. A power cut keeps only what was synced. So unless something outside `journal/` is synced before each confirmation, every disk has the same bytes in both runs, and no program can report a loss in just one. If that place is put back too, nothing can.
 
-The note cannot be synced alongside the batch: after an ordinary power cut it could be ahead, and would report a loss that never was. So it takes a second sync, after the first and before the answer. On a busy machine's disk, a synced append of 2 KB and an unsynced note took a median of 0.66 ms, and 1.13 ms with a synced note (300 of each, in turn). That was timed apart from the store, and is not built: a fix is possible for this part, at that cost to every commit.
+| the note is | result |
+| --- | --- |
+| Written after the acknowledgement, and never synced | Built first, since it is free. On three real nodes whose power was cut, a lost branch went unnoticed. |
+| Synced alongside the batch | A cut between the two syncs leaves the note one batch ahead, and so does a journal that goes back by one confirmed batch. The bytes are the same, so one of the two is judged wrongly. |
+| Synced alongside, with a copy of the batch | Exact: a journal that is one sync behind takes the copy. But every byte is written twice, by a second thread, and a start has a second source of batches, on which all safety then rests. Not built. |
+| **Synced after the batch, before the acknowledgement** | Exact. It is one write in place, within one sector, for all the batches of a sync. |
+
+**Its cost** is a second sync in every commit. On a busy machine's disk, a synced append of 2 KB and an unsynced note took a median of 0.66 ms, and 1.13 ms with a synced note (300 of each, in turn, apart from the store).

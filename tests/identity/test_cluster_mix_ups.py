@@ -267,7 +267,7 @@ def test_a_write_that_no_mark_shows_comes_back_with_the_newer_journal(lab, tmp_p
     one.down()
     journal.rename(tmp_path / "newer")
     shutil.rmtree(marks)  # As if there had been no time for a stamp.
-    (one.folder / "node1/high-water").unlink()  # Nor for this, before the power went.
+    (one.folder / "node1/high-water").unlink()  # And as if this had gone back too.
     for part in journal, marks:
         (tmp_path / part.name).rename(part)
     store = one.up()

@@ -39,9 +39,9 @@ class Disk:
         member: Member,
         synced: Callable[[list[Letter]], None],
         joining: Callable[[], None],
-        reached: Callable[[str, Position], None] = lambda *_: None,
+        reached: Callable[[list[Write]], None] = lambda _: None,
     ) -> None:
-        """`synced` gets the letters of finished writes, and `reached` their store and their end.
+        """`reached` gets finished writes, in the thread, and then `synced` gets their letters.
 
         `joining` runs before the member first becomes a voter.
         """
@@ -161,15 +161,12 @@ class Disk:
         if not writes:
             return
         self._files.write(writes)
+        self._reached(writes)
         if letters := [letter for write in writes for letter in write.letters]:
             if self._joining and any(isinstance(it, Synced) and it.is_welcome for _, it in letters):
                 self._joining()
                 self._joining = None
             self._loop.call_soon_threadsafe(self._synced, letters)
-        for write in reversed(writes):
-            if end := write.batches[-1].end if write.batches else write.snapshot and write.snapshot.position:
-                self._reached(write.standing.store, end)
-                break
 
     def _checkpoint(self, standing: Standing, position: Position, batches: list[Batch], image: Image) -> None:
         """It is given up if its files are deleted under it. Ending the process could cost the quorum."""

@@ -73,7 +73,8 @@ class Runner:
             secrets.randbits(62) + 1, saved.standing.is_sound and saved.chain.tail[:2] == (0, 0)
         )
         self.member = Member(me.id, peers.live.map.voters, self._life.id, saved, self._witness.read())
-        self.member.replica.high_water = (high_water := HighWater(me.data)).read(saved.standing.store)
+        high_water = HighWater(me.data, saved.chain.tail)
+        self.member.replica.high_water = high_water.read(saved.standing.store)
         self._hindsight = Hindsight(cluster, self.member, peers.live)
         self.membership = Membership(self.member, peers.live)
         if self._files.damage:
