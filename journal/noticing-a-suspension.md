@@ -24,3 +24,16 @@ A read by a commit's id calls no member, so a revoked token could read for 2 s a
 | **Ask the fewest that make a majority** | One call on three nodes, two on five, and none on one. Reads that come together share them. |
 
 It costs a round trip for each request that is no write, unless it has `admin.token`. A node that is cut off now refuses those at once, where it served them for up to 2 s.
+
+## Members that were never read
+
+A process may wake to find that most members are new to it: one was down when it started, and another has since failed or been replaced. They used to count as calm.
+
+| option | why not, or why |
+| --- | --- |
+| Start again whenever the known members are too few | Exact, but one machine that grows to two would restart its fronts every time. |
+| Compare with this machine's own wall clock | It may be set right as it wakes, while its caches go by the monotonic one. |
+| **Compare the stranger's wall clock with the last readings of the others** | No new message. One that is over a second from them all, either way, counts as a leap. |
+
+A stranger with a wrong clock restarts a node's fronts and queues once, if there is no majority without it. A slow first reading is now kept, or that could repeat.
+A suspension still passes if the needed strangers' clocks are all slow by its very length, to within a second.

@@ -137,7 +137,6 @@ def test_a_front_that_has_slept_serves_no_read_by_its_old_list_of_tokens(monkeyp
         asyncio.run(tokens.caller("token"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no earlier reading")
 def test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_never_read(monkeypatch):
     members = Members(monkeypatch, down="c")
     members.live.voters()[1].id = "d"
@@ -145,3 +144,41 @@ def test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_ne
     members.advance("bcd", 25, 25)
     with pytest.raises((Woken, Unavailable)):
         asyncio.run(members._vigil.confirm())
+
+
+@pytest.mark.parametrize("skew", [0, 7200, -7200])
+def test_nor_does_a_call_run_though_the_clock_of_the_only_other_member_is_wrong(monkeypatch, skew):
+    members = Members(monkeypatch, down="c")
+    members.down = "b"
+    members.advance("bc", 25 + skew, 25)
+    with pytest.raises(Woken):
+        members.send()
+    assert not members.ran
+
+
+def test_new_members_whose_clocks_agree_are_no_sign_of_a_suspension(monkeypatch):
+    members = Members(monkeypatch, down="c")
+    members.live.voters()[1].id = "d"
+    members.down = ""
+    members.advance("abcd", 25, 25)
+    asyncio.run(members._vigil.confirm())
+
+
+def test_nor_is_a_new_one_with_a_wrong_clock_while_most_agree(monkeypatch):
+    members = Members(monkeypatch, "abcde", down="de")
+    members.down = "c"
+    members.advance("d", 7200, 0)
+    asyncio.run(members._vigil._check())
+
+
+def test_a_slow_member_with_a_wrong_clock_is_a_stranger_only_once(monkeypatch):
+    """Or each new process would start again."""
+    call = Members.call
+
+    async def slowly(members, node, *args):
+        members.advance("ab", *[0.6 * (node.id == "b")] * 2)
+        members.wall["b"] = members.wall["a"] + 7200
+        return await call(members, node, *args)
+
+    monkeypatch.setattr(Members, "call", slowly)
+    asyncio.run(Members(monkeypatch, "ab")._vigil._check())

@@ -121,7 +121,7 @@ class Vigil:
         await asyncio.shield(self._polling)
 
     async def _poll(self) -> None:
-        """A few members may have slept too, or have had their clocks set. One that was never read proves nothing."""
+        """A few members may have slept too, or have had their clocks set. One that was never read outvotes none."""
         voters = self._peers.live.voters()
         asking = {spawn(self._read(node)): node.id for node in voters}
         known = {node.id for node in voters if node.id in self._leads}
@@ -131,7 +131,7 @@ class Vigil:
             done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
             leaps |= {it.id: self._has_leapt(it) for task in done if (it := task.result())}
             calm = {id for id, has_leapt in leaps.items() if not has_leapt}
-            if any(leaps.values()) or any(asking[task] in known for task in waiting):
+            if known & (leaps.keys() - calm) or any(asking[task] in known for task in waiting):
                 calm &= known
             if len(calm) >= majority(voters):
                 for task in asking:
@@ -153,14 +153,23 @@ class Vigil:
         return _Reading(node.id, _Leads(wall - asked, monotonic - asked), time.monotonic() - asked)
 
     def _has_leapt(self, reading: _Reading) -> bool:
-        """A wall clock that is set moves alone. So does the monotonic one, when its machine starts again."""
+        """A wall clock that is set moves alone. So does the monotonic one, when its machine starts again.
+
+        A member that was never read has only its wall clock to show, which should be like one of the others'.
+        """
         before, now = self._leads.get(reading.id), reading.leads
-        if not before or now.wall - reading.seconds < before.wall + _LEAP_SECONDS:
+        if not before:
+            least, most = now.wall - reading.seconds - _LEAP_SECONDS, now.wall + _LEAP_SECONDS
+            return bool(self._leads) and not any(least < it.wall < most for it in self._leads.values())
+        if now.wall - reading.seconds < before.wall + _LEAP_SECONDS:
             return False
         return abs(now.monotonic - reading.seconds - before.monotonic) > _LEAP_SECONDS
 
     def _keep(self, task: asyncio.Task[_Reading | None]) -> None:
-        if not task.cancelled() and (it := task.result()) and it.seconds < _LATE_SECONDS - _LEAP_SECONDS:
+        """A slow reading is kept only for want of any other."""
+        if task.cancelled() or not (it := task.result()):
+            return
+        if it.seconds < _LATE_SECONDS - _LEAP_SECONDS or it.id not in self._leads:
             self._leads[it.id] = it.leads
 
 
