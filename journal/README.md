@@ -151,6 +151,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [no-deposits](no-deposits.md) | A result is committed before the next batch. | Stands |
 | [room-for-reads](room-for-reads.md) | A request waits for the room of what it reads. | Stands |
 | [swamped-holders](swamped-holders.md) | Abandoned questions are dropped, and repair gives way to the index. | Stands |
+| [moves-and-deletions](moves-and-deletions.md) | A data folder has moved if its `lock` was opened, and is gone. | Stands |
 | [noticing-a-suspension](noticing-a-suspension.md) | Each call says what the receiver's clock should read. | Stands |
 | [bad-input](bad-input.md) | Bad input is refused before it is expanded. | Stands |
 

@@ -32,7 +32,7 @@ Models that had written none of the code listed these, under the labels below. A
 | D2 | A backup misses the links of earlier commits | Fixed | `test_a_backup_counts_the_links_of_earlier_commits` |
 | D3 | `replace` and `retire` give up last copies | Fixed | `test_last_copies.py`, and on real nodes `test_held_moves.py` |
 | D4 | A copied removal takes equal work | Fixed in part | `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`. [Open](bugs/copied_removal_takes_a_later_restore.md) for an equal rerun: `test_a_copied_detach_conflicts_with_a_later_equal_rerun`† |
-| D5 | A cluster misses a lost pin, branch or delete | Fixed in part | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`. [Open](marks-for-pins.md#in-a-cluster) for a branch or delete after a power cut: `test_and_so_it_does_after_a_power_cut`†. |
+| D5 | A cluster misses a lost pin, branch or delete | Fixed | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`, and after a power cut `test_power_cuts.py`. It [costs a sync](marks-for-pins.md#in-a-cluster). |
 | D6 | Clones of a running machine share a mount | Not tried | It needs virtual machines. `storage.md` excluded it. |
 | D7 | 0.3.0 on another host deletes audio | Fixed in part | `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`. [Open](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md) until its mount shows that, and after a write by 0.4.0 to 0.7.0: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
 | D8 | A backup trusts the collector about old history | Allowed | `backup.md`: a run reads back what is new or collected, and `--verify` all. It takes a collector that errs, which was not tried. |
@@ -166,9 +166,8 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 
 | bug | test |
 | --- | --- |
-| Writes are lost during a move to another disk | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
-| A node whose folder is deleted needs a restart, unlike in 0.7.0 | [A script](bugs/node_whose_folder_is_deleted_never_catches_up.md), and no expected failure |
-| A machine wakes among members whose clocks it never read | `test_no_read_is_served_after_a_suspension_among_members_whose_clocks_were_never_read`† |
+| Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
+| A node whose folder is copied and later deleted needs a restart | None, since [that is all that a move does](moves-and-deletions.md) |
 | A copy drops a second withdrawal | `test_a_second_withdrawal_arrives_after_the_first_is_reverted`† |
 | A restore by link leaves a pin's dead link | `test_a_restore_by_link_mends_the_link_of_a_pin`† |
 | Founders with no name exchange their addresses | `test_founders_with_no_name_may_exchange_their_first_addresses`† |

@@ -6,6 +6,6 @@
 
 **Cause.** A deleted folder now counts as moved, so the node's processes sync nothing. Its supervisor lives on, and gives each new one the same anchor.
 
-**Fix.** In part: `status` now says that the node waits for a restart, and why. It does not restart by itself, since it cannot tell a deletion from [a move to another disk](writes_are_lost_after_a_running_nodes_data_moves_to_another_disk.md). By reasoning, nodes that are moved in turn would each catch up in the old place, and all later writes would be lost when they start on the copies. An exit would do the same under systemd.
+**Fix.** The supervisor [tells a deletion from a move](../moves-and-deletions.md), which opens the files first. After a plain deletion it ties its processes to the new folder, and none need restart. A folder that may have been copied since the node started still needs a restart, as `status` says.
 
-**Test.** `test_a_node_whose_folder_is_deleted_says_that_it_needs_a_restart`. The wait itself has no expected failure.
+**Test.** `test_a_running_node_whose_folder_is_deleted_catches_up`, and the script.

@@ -2,10 +2,10 @@
 
 **Found by** a model that tested the operator's tools.
 
-**It showed** on three idle nodes. One's data folder is renamed, with a link in its place. `status` says that it waits for a restart, and yet that the cluster can take one more failure. After that failure, a write of 3 MB is `Unavailable`. `cluster start` says that the node "is serving", and neither it nor `up` restarts it.
+**It showed** after a running node's folder was renamed. On an idle cluster `spare_failures` stayed 1, and one failure then stopped large writes. `cluster start` said that the node was serving. [The script](scripts/status_allows_a_failure_beside_a_node_that_needs_a_restart.py) shows both.
 
-**Cause.** `NodeReport.is_failed` ignores that wait. The node counts as failed only after it has missed an object. `Local._await_serving` looks only at the vote and `/health`.
+**Cause.** Its processes still answered, and nothing counted what its supervisor waited for.
 
-**Fix.** None yet.
+**Fix.** Its `blobs` and `refs` count as stopped. `start` and `up` say that it waits for a restart.
 
-**Test.** [The script](scripts/status_allows_a_failure_beside_a_node_that_needs_a_restart.py), also with `--start`.
+**Test.** `test_a_node_that_needs_a_restart_does_not_serve_though_all_its_processes_answer`.

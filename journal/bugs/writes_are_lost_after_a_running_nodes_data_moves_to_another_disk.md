@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](writes_are_lost_after_a_running_cluster_moves_to_another_disk.md) takes a deleted folder for a moved one only if the secrets have gone too. So the node makes its folder again, and confirms writes there.
 
-**Fix.** A node cannot tell a deleted data folder from a moved one, so it makes no new file durable after either. The cost: if the whole folder is deleted under a running node, that node must be restarted, as its log says. What is deleted inside the folder is made again, as before. Writes during the move itself are still lost.
+**Fix.** A node makes no new file durable once its folder has been copied, and then deleted or emptied. It must be restarted, as its log says. Writes during the move itself are still lost: [what was tried](../moves-and-deletions.md#writes-during-the-move).
 
 **Test.** `tests/cluster/node/test_moved_data.py`, and `scripts/writes_are_lost_after_a_running_cluster_moves_to_another_disk.py --data`.

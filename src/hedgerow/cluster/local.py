@@ -22,7 +22,7 @@ from hedgerow.cluster.node.folder import marked_id
 from hedgerow.cluster.node.forerunner import set_aside
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.operator import connected
-from hedgerow.cluster.node.protocol import Status, Supervisors
+from hedgerow.cluster.node.protocol import RESTART, Status, Supervisors
 from hedgerow.cluster.settings import config, ports, seeds, setup
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
@@ -386,7 +386,10 @@ class Local:
                 late = [
                     node
                     for node, status in zip(nodes, statuses, strict=True)
-                    if status is None or status.wrong_release() or status.is_voter is False
+                    if not status
+                    or status.wrong_release()
+                    or status.is_voter is False
+                    or status.waiting_for == RESTART
                 ] or [node for node in nodes if not await self._is_healthy(session, node)]
                 if not late:
                     return None

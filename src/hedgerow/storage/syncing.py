@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
@@ -21,6 +22,9 @@ _BEGIN, _FINISH = 2, 7
 _sync_file_range = getattr(ctypes.CDLL(None, use_errno=True), "sync_file_range", None)
 
 
+DELETED = " (deleted)"
+"""What a link in `/proc` then ends in."""
+_VERDICT_POLLS, _VERDICT_POLL_SECONDS = 40, 0.05
 _anchors: dict[str, str] = {}
 """For each link in `/proc` to an open folder, where that folder must stay."""
 
@@ -28,14 +32,18 @@ _anchors: dict[str, str] = {}
 def anchor(link: str, place: str) -> None:
     """Once the folder is moved, this process makes no new file durable. It would be lost under the old name.
 
-    A deleted one counts as moved, since a move to another disk ends so.
+    A move to another disk ends in a deletion, so a deleted one counts as moved unless the link soon leads there again.
     """
     _anchors[link] = place
 
 
 def sync_folder(path: str | Path) -> None:
     for link, place in _anchors.items():
-        if os.readlink(link) != place:
+        for _ in range(_VERDICT_POLLS):
+            if (found := os.readlink(link)) != place + DELETED:
+                break
+            time.sleep(_VERDICT_POLL_SECONDS)
+        if found != place:
             raise OSError(errno.ESTALE, f"{place} was moved or deleted while in use. Restart the node")
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -1,47 +1,106 @@
 """`mv` to another disk copies a data folder, and then deletes it. What its node stores after that is in no copy."""
 
 import asyncio
-import os
 import shutil
-from contextlib import ExitStack, suppress
-from pathlib import Path
+import subprocess
+from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
+from refs_rig import eventually, with_rig
 
+from hedgerow.api.hosts import PROTOCOL
+from hedgerow.cluster import local
+from hedgerow.cluster.node.anchor import Anchor
+from hedgerow.cluster.node.folder_lock import FolderLock
+from hedgerow.cluster.node.protocol import RESTART, Status
+from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.node.supervisor import _Supervisor
-from hedgerow.cluster.settings import config, passing, setup
+from hedgerow.cluster.settings import passing, setup
 from hedgerow.errors import Unavailable
-from hedgerow.storage import syncing
+from hedgerow.storage import mounts, syncing
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import object_name
 
 
 @pytest.fixture
-def data(tmp_path, monkeypatch):
-    setup.create(tmp_path, {"data": "data"}, [{"host": "a"}])
-    cluster = config.load(file := tmp_path / setup.CLUSTER_FILE)
-    (data := Path((me := cluster.nodes[0]).data)).mkdir()
+def data(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    return data
+
+
+@pytest.fixture
+def lock(data):
+    with FolderLock(data) as lock:
+        yield lock
+
+
+@pytest.fixture
+def anchor(data, lock, tmp_path, monkeypatch):
+    """This process is both the supervisor and a worker. The first looks whenever the second waits."""
+    setup.create(tmp_path / "etc", {"data": str(data)}, [{"host": "a"}])
+    anchor = Anchor(data, lock.path)
     monkeypatch.setattr(syncing, "_anchors", {})
-    with ExitStack() as stack:
-        for name, value in (
-            passing.cluster_environment(cluster, me) | passing.anchor_environment(me)
-        ).items():
-            monkeypatch.setenv(name, value)
-            stack.callback(os.close, int(Path(value.split()[0]).name))
-        passing.passed_cluster(str(file), me.name)
-        yield data
+    monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.find_a_move()))
+    for name, value in anchor.environment.items():
+        monkeypatch.setenv(name, value)
+    passing.passed_cluster(str(tmp_path / "etc" / setup.CLUSTER_FILE), "a")
+    return anchor
 
 
-def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data):
-    syncing.sync_folder(data)
-    data.rmdir()
-    data.mkdir()
+def assert_needs_a_restart(data, anchor):
+    data.mkdir(exist_ok=True)
     with pytest.raises(OSError, match="Restart the node"):
         syncing.sync_folder(data)
+    node = SimpleNamespace(_anchor=anchor, _state=lambda: "active", _disk=None, _founding=None)
+    assert "a restart" in _Supervisor._waiting_for(node)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a folder has been copied")
+@pytest.mark.parametrize("deletions", [0, 2])
+@pytest.mark.parametrize("move", ["cp -a data new", "tar cf new data", "mv data new"])
+def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data, lock, anchor, move, deletions):
+    for _ in range(deletions):
+        shutil.rmtree(data)
+        data.mkdir()
+        syncing.sync_folder(data)
+        lock._take()
+        anchor.find_a_move()
+    subprocess.run(f"{move} && rm -rf data", shell=True, cwd=data.parent, check=True, timeout=120)
+    assert_needs_a_restart(data, anchor)
+
+
+@pytest.mark.parametrize("is_locked_again", [False, True])
+def test_nor_in_one_that_a_move_has_only_emptied(data, lock, anchor, is_locked_again):
+    """So it is with a mount point, or if the node makes a file before `mv` has deleted the last."""
+    shutil.copytree(data, data.with_name("new"))
+    assert not anchor.find_a_move()
+    lock.path.unlink()
+    if is_locked_again:
+        lock._take()
+    assert anchor.find_a_move()
+    assert_needs_a_restart(data, anchor)
+
+
+def test_a_folder_that_was_only_listed_and_deleted_is_made_again(data, anchor):
+    subprocess.run(
+        "ls -lR data && du data && rm -r data", shell=True, cwd=data.parent, check=True, timeout=120
+    )
+    anchor.find_a_move()
+    data.mkdir()
+    syncing.sync_folder(data)
+    assert anchor.waiting_for is None
+
+
+def test_not_so_where_another_host_could_have_copied_it(data, monkeypatch, request):
+    monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
+    anchor = request.getfixturevalue("anchor")
+    shutil.rmtree(data)
+    assert_needs_a_restart(data, anchor)
+
+
+@pytest.mark.usefixtures("anchor")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until it deletes, `mv` is as any reader")
 def test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk(data, tmp_path):
     objects, before, during = FolderObjects(data / "objects"), object_name(1, b"1"), object_name(1, b"2")
     asyncio.run(objects.put(before, b"1"))
@@ -52,9 +111,49 @@ def test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk(data, tm
         assert FolderObjects(moved / "objects").holding([before, during]) == {before, during}
 
 
-def test_a_node_whose_folder_is_deleted_says_that_it_needs_a_restart(data):
-    node = SimpleNamespace(_shared=os.environ, _state=lambda: "active", _disk=None, _founding=None)
-    assert _Supervisor._waiting_for(node) is None
-    data.rmdir()
-    data.mkdir()
-    assert "a restart" in str(_Supervisor._waiting_for(node))
+def delete(folder):
+    """Its node may make a file in it meanwhile."""
+    for _ in range(100):
+        with suppress(OSError):
+            return shutil.rmtree(folder)
+    raise AssertionError(f"{folder} cannot be deleted")
+
+
+@with_rig("abc")
+async def test_a_running_node_whose_folder_is_deleted_catches_up(rig):
+    await rig.serve()
+    await rig.write(5)
+    delete(rig.folder / "a")
+    await eventually(lambda: asyncio.sleep(0, any(rig.folder.glob("a/journal/checkpoint-????????"))))
+    await rig.serve()
+    rig.kill("b")
+    await rig.write(5)
+    await rig.check(rig.processes)
+
+
+@with_rig("a")
+async def test_a_member_ends_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(rig):
+    await rig.serve()
+    (lock := rig.folder / "a/lock").read_bytes()
+    lock.unlink()
+    await rig.logs("a", "the journal worker exited")
+    await rig.waits("a", "a restart")
+
+
+@pytest.mark.parametrize("wait", [None, RESTART])
+def test_a_node_that_needs_a_restart_does_not_serve_though_all_its_processes_answer(
+    tmp_path, monkeypatch, wait
+):
+    cluster = setup.create(tmp_path, {"data": "data"}, [{"host": "a"}])
+    status, supervisors = Status("a", 1, True, {}, PROTOCOL, wait, is_voter=True), AsyncMock()
+    supervisors.status.return_value, supervisors.statuses.return_value = status, [status]
+    supervisors.usage.return_value, supervisors.__aenter__.return_value = MagicMock(), supervisors
+    for name in "_member", "_copies", "_position", "_queues":
+        monkeypatch.setattr(Survey, name, AsyncMock(return_value=MagicMock(hung=False)))
+    report = asyncio.run(Survey(cluster, MagicMock(), supervisors)._report(cluster.nodes[0]))
+    assert ({"blobs", "refs"} <= set(report.stopped)) == bool(wait)
+
+    monkeypatch.setattr(local, "Supervisors", lambda _: supervisors)
+    monkeypatch.setattr(local.Local, "is_running", lambda *_: True)
+    monkeypatch.setattr(local.Local, "_is_healthy", AsyncMock(return_value=True))
+    assert asyncio.run(local.Local(tmp_path)._await_serving(cluster.nodes, -1)) == wait

@@ -14,7 +14,7 @@ _POLL_SECONDS = 0.5
 
 class FolderLock(AbstractContextManager["FolderLock"]):
     def __init__(self, folder: Path) -> None:
-        self._path = folder / "lock"
+        self.path = folder / "lock"
         self._file: BinaryIO | None = None
         self._take()
 
@@ -31,10 +31,10 @@ class FolderLock(AbstractContextManager["FolderLock"]):
 
     def _take(self) -> None:
         with suppress(OSError):
-            if self._file and os.path.samestat(os.fstat(self._file.fileno()), self._path.stat()):
+            if self._file and os.path.samestat(os.fstat(self._file.fileno()), self.path.stat()):
                 return
         with suppress(OSError):  # A node must run on a disk that is full, read-only or gone for now.
-            file = self._path.open("ab")
+            file = self.path.open("ab")
             self.__exit__()
             self._file = file
             try:
@@ -42,5 +42,7 @@ class FolderLock(AbstractContextManager["FolderLock"]):
             except BlockingIOError:
                 self.__exit__()
                 raise InvalidInput(
-                    f"another node is running on {self._path.parent}: stop it, or give each its own `data`"
+                    f"another node is running on {self.path.parent}: stop it, or give each its own `data`"
                 ) from None
+            file.truncate(1)  # `tar` opens no file that is empty, nor `rsync` one that is old. See `anchor`.
+            os.utime(file.fileno())

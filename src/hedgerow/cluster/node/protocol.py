@@ -19,6 +19,8 @@ T = TypeVar("T")
 
 _PROMPT_S = 1.0
 _USAGE_S = 2.0
+RESTART = "a restart, since its data folder was moved while in use, or deleted when it may have been copied"
+"""What a node waits for whose processes may answer, but can store nothing."""
 
 
 class Waiting(Exception):

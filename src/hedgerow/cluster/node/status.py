@@ -16,7 +16,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.promise import survives
 from hedgerow.cluster.map.record import Loss, Map, State
 from hedgerow.cluster.map.safety import Condition, objection, spare_takers, spare_voters
-from hedgerow.cluster.node.protocol import Supervisors
+from hedgerow.cluster.node.protocol import RESTART, Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
 from hedgerow.cluster.replicas.messages import (
     STATUS,
@@ -268,10 +268,11 @@ class Survey:
             report.refs_revision, report.refs_keys = member.revision, member.keys
             report.refs_held_seconds, report.refs_segments = member.held_seconds, member.segments
         if report.up:
+            has_moved = report.waiting_for == RESTART
             silent = {
                 "supervisor": not (status and usage),
-                "blobs": node.storage and (not copies or copies.hung),
-                "refs": node.refs and not member,
+                "blobs": node.storage and (not copies or copies.hung or has_moved),
+                "refs": node.refs and (not member or has_moved),
                 "home": queues is None,
             }
             report.stopped = sorted(

@@ -22,6 +22,7 @@ from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.node import admission, migration
+from hedgerow.cluster.node.anchor import Anchor
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
 from hedgerow.cluster.node.folder import Folder
@@ -35,7 +36,7 @@ from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
-from hedgerow.cluster.settings.passing import anchor_environment, cluster_environment, has_left_its_anchor
+from hedgerow.cluster.settings.passing import cluster_environment
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.coding import isal
@@ -97,6 +98,7 @@ class _Supervisor:
         self._live = self._peers.live
         self._copies = MapCopies(cluster, self._live, supervisors)
         self._folder = Folder(cluster, me)
+        self._anchor: Anchor | None = None
         self._disk = DiskWatch(self._live, Secrets(cluster.secrets).client_context())
         self._shared = look_environment() | cluster_environment(cluster, me) | self._copies.environment
         self._roles_of: Callable[[Node], Sequence[str]] = worker_roles
@@ -132,11 +134,12 @@ class _Supervisor:
                 return found
             others = [node for node in self._live.nodes.values() if node != me]
             await admission.compare_buckets(cluster, others, self._supervisors)
-            self._shared |= anchor_environment(me)
+            self._anchor = Anchor(self._folder.root, lock.path)
+            self._shared |= self._anchor.environment
             stack.enter_context(self._disk)
             logger.info("started")
             unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))
-            jobs = self._await_other_identity(), unlisting, lock.keep(), *self._jobs()
+            jobs = self._await_other_identity(), unlisting, lock.keep(), self._anchor.keep(), *self._jobs()
             tasks = [asyncio.create_task(job) for job in jobs]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -278,8 +281,8 @@ class _Supervisor:
         return bool(self._cluster.s3 or isal.path())
 
     def _waiting_for(self) -> str | None:
-        if has_left_its_anchor(self._shared):
-            return "a restart, since its data folder was moved or deleted while in use"
+        if self._anchor and (restart := self._anchor.waiting_for):
+            return restart
         if not self._state():
             if self._live.map.version:
                 return f"`hedgerow cluster add`, since the cluster has no machine {self._me.id}"

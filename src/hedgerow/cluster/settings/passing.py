@@ -1,7 +1,6 @@
 """Gives a node's processes the cluster file as its supervisor read it, whatever has been edited since."""
 
 import os
-from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -20,15 +19,9 @@ def cluster_environment(cluster: Cluster, me: Node) -> dict[str, str]:
     return {_VARIABLE: str(path)}
 
 
-def anchor_environment(me: Node) -> dict[str, str]:
+def anchor_environment(link: str, place: str) -> dict[str, str]:
     """So that a process can tell if the data folder has been moved, even before its own start."""
-    link = f"/proc/{os.getpid()}/fd/{os.open(me.data, os.O_PATH)}"
-    return {_ANCHOR: f"{link} {os.readlink(link)}"}
-
-
-def has_left_its_anchor(environment: Mapping[str, str]) -> bool:
-    link, _, place = environment.get(_ANCHOR, "").partition(" ")
-    return bool(link) and os.readlink(link) != place
+    return {_ANCHOR: f"{link} {place}"}
 
 
 def passed_cluster(cluster_file: str, name: str) -> tuple[Cluster, Node]:

@@ -1,0 +1,31 @@
+# Telling a moved data folder from a deleted one
+
+**Problem.** `mv` to another disk copies a folder, and deletes it. A node that makes it again [confirms writes that the copy lacks](bugs/writes_are_lost_after_a_running_nodes_data_moves_to_another_disk.md). A node that does not [never catches up](bugs/node_whose_folder_is_deleted_never_catches_up.md) after `rm -rf`.
+
+Only the first and the last option were built.
+
+| option | why not, or why |
+| --- | --- |
+| Every deletion is a move | A plain deletion needs a restart. And a large move does not delete the folder at all, since the node has put a new file in it. |
+| Restart by itself | Nodes that are moved in turn would each catch up in the old place, and later start on the copies. |
+| The access time of a file | `noatime` and cloned files hide a copy. |
+| A lease on a file | It delays or fails the reader. |
+| **Watch `lock` for being opened** | No process of the node opens it twice, and neither do `rm`, `ls` or `du`. Every copy does, since it has one byte and is new at each start. |
+
+So a folder has moved if `lock` was opened and is gone. The supervisor then kills its processes, which may have made files again meanwhile, and their successors store nothing.
+If it was not opened, the supervisor points the processes' link at the new folder. They wait up to 2 s for that.
+
+**Its cost.** A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or with no inotify instance left.
+
+## Writes during the move
+
+These are lost if the node is the only one, or if most are moved at once. `mv` lists a folder, and never copies a file that is made there later. Until then it has done only what `ls -R` does. It deletes that file afterwards, however much later. So a node must refuse writes for good after any listing, or keep its data in a second place that it was not given, or make `mv` fail.
+
+The last was tried with GNU `mv` 9.1, as root. It deletes nothing if it cannot copy everything.
+
+| in the folder | `mv` | `cp -a` |
+| --- | --- | --- |
+| A file of mode 0, a socket or a FIFO | moves it | copies it |
+| A path of 5,000 bytes | fails, and deletes nothing | fails |
+
+The long path would work, but fails every copy too, and stays after a crash. So the folder of a dead node could be neither copied nor moved, just when that matters. It was not built.
