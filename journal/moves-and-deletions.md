@@ -15,7 +15,7 @@ Only the first and the last option were built.
 So a folder has moved if `lock` was opened and is gone. The supervisor then kills its processes, which may have made files again meanwhile, and their successors store nothing.
 If it was not opened, the supervisor points the processes' link at the new folder. They wait up to 2 s for that.
 
-**Its cost.** A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or with no inotify instance left.
+**Its cost.** A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or along with its secrets, or with no inotify instance left.
 
 ## Writes during the move
 

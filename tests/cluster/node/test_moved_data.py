@@ -40,7 +40,7 @@ def lock(data):
 def anchor(data, lock, tmp_path, monkeypatch):
     """This process is both the supervisor and a worker. The first looks whenever the second waits."""
     setup.create(tmp_path / "etc", {"data": str(data)}, [{"host": "a"}])
-    anchor = Anchor(data, lock.path)
+    anchor = Anchor(data, lock.path, tmp_path / "etc/secrets")
     monkeypatch.setattr(syncing, "_anchors", {})
     monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.find_a_move()))
     for name, value in anchor.environment.items():

@@ -29,14 +29,14 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Anchor:
-    def __init__(self, folder: Path, bait: Path) -> None:
+    def __init__(self, folder: Path, bait: Path, secrets: Path) -> None:
         """`bait` is a file in the folder that no process of the node opens once it is there."""
         self._descriptor = os.open(folder, os.O_PATH)
         weakref.finalize(self, os.close, self._descriptor)
         self._link = f"/proc/{os.getpid()}/fd/{self._descriptor}"
         self._place = os.readlink(self._link)
         self.environment = anchor_environment(self._link, self._place)
-        self._bait = _Bait(bait)
+        self._bait, self._secrets = _Bait(bait), secrets
         self._sees_copies = self._bait.is_watched and is_local(folder)  # Another host's would not show.
 
     @property
@@ -57,7 +57,8 @@ class Anchor:
             return False
         is_deleted = found != self._place
         is_emptied = self._bait.has_gone() or is_deleted
-        has_moved = (is_emptied and self._bait.was_opened()) or (is_deleted and not self._sees_copies)
+        is_in_doubt = is_deleted and not (self._sees_copies and os.path.exists(self._secrets))
+        has_moved = is_in_doubt or (is_emptied and self._bait.was_opened())
         if has_moved or is_deleted:
             with suppress(OSError):  # No process has made it again yet.
                 self._point_at("/" if has_moved else self._place)
