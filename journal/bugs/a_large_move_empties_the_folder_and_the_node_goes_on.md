@@ -8,4 +8,4 @@
 
 **Fix.** A folder whose `lock` [was opened and is gone](../moves-and-deletions.md) has moved too. Both runs now refuse those writes.
 
-**Test.** `test_nor_in_one_that_a_move_has_only_emptied`, and `test_a_member_ends_once_a_move_has_taken_the_lock_though_its_journal_is_in_place`.
+**Test.** `test_nor_in_one_that_a_move_has_only_emptied`, and `test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place`.

@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](writes_are_lost_after_a_running_nodes_data_moves_to_another_disk.md) guards only `sync_folder`. The journal appends to its open, deleted file until `are_in_place` next looks. And a node that refills its folder while `mv` empties it keeps its anchor.
 
-**Fix.** None yet.
+**Fix.** Before each acknowledgement, a member [checks that no move has taken `lock`](../moves-and-deletions.md). That is one `readlink` for each sync.
 
-**Test.** [The script](scripts/journal_confirms_writes_after_its_folder_has_moved.py).
+**Test.** `test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place`, and [the script](scripts/journal_confirms_writes_after_its_folder_has_moved.py).

@@ -24,27 +24,38 @@ _sync_file_range = getattr(ctypes.CDLL(None, use_errno=True), "sync_file_range",
 
 DELETED = " (deleted)"
 """What a link in `/proc` then ends in."""
+GONE = "/"
+"""Where one is made to lead once its folder has gone to another disk."""
 _VERDICT_POLLS, _VERDICT_POLL_SECONDS = 40, 0.05
 _anchors: dict[str, str] = {}
-"""For each link in `/proc` to an open folder, where that folder must stay."""
+"""For each link in `/proc` to an open folder, or to a file in it, where that folder must stay."""
 
 
 def anchor(link: str, place: str) -> None:
     """Once the folder is moved, this process makes no new file durable. It would be lost under the old name.
 
-    A move to another disk ends in a deletion, so a deleted one counts as moved unless the link soon leads there again.
+    A move to another disk ends in a deletion, so that counts as a move unless the link soon leads there again.
     """
     _anchors[link] = place
 
 
-def sync_folder(path: str | Path) -> None:
+def is_at(target: str, place: str) -> bool:
+    return place in (target, os.path.dirname(target)) and not target.endswith(DELETED)
+
+
+def require_anchor(may_be_renamed: bool = False) -> None:
+    """Files that are already open follow a rename."""
     for link, place in _anchors.items():
         for _ in range(_VERDICT_POLLS):
-            if (found := os.readlink(link)) != place + DELETED:
+            if not (is_deleted := (target := os.readlink(link)).endswith(DELETED)):
                 break
             time.sleep(_VERDICT_POLL_SECONDS)
-        if found != place:
+        if is_deleted or target == GONE or not (may_be_renamed or is_at(target, place)):
             raise OSError(errno.ESTALE, f"{place} was moved or deleted while in use. Restart the node")
+
+
+def sync_folder(path: str | Path) -> None:
+    require_anchor()
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -40,9 +40,9 @@ def lock(data):
 def anchor(data, lock, tmp_path, monkeypatch):
     """This process is both the supervisor and a worker. The first looks whenever the second waits."""
     setup.create(tmp_path / "etc", {"data": str(data)}, [{"host": "a"}])
-    anchor = Anchor(data, lock.path, tmp_path / "etc/secrets")
+    anchor = Anchor(lock.path, tmp_path / "etc/secrets")
     monkeypatch.setattr(syncing, "_anchors", {})
-    monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.find_a_move()))
+    monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.judge()))
     for name, value in anchor.environment.items():
         monkeypatch.setenv(name, value)
     passing.passed_cluster(str(tmp_path / "etc" / setup.CLUSTER_FILE), "a")
@@ -65,7 +65,7 @@ def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data, lock
         data.mkdir()
         syncing.sync_folder(data)
         lock._take()
-        anchor.find_a_move()
+        anchor.judge()
     subprocess.run(f"{move} && rm -rf data", shell=True, cwd=data.parent, check=True, timeout=120)
     assert_needs_a_restart(data, anchor)
 
@@ -74,11 +74,16 @@ def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data, lock
 def test_nor_in_one_that_a_move_has_only_emptied(data, lock, anchor, is_locked_again):
     """So it is with a mount point, or if the node makes a file before `mv` has deleted the last."""
     shutil.copytree(data, data.with_name("new"))
-    assert not anchor.find_a_move()
+    syncing.sync_folder(data)
     lock.path.unlink()
     if is_locked_again:
         lock._take()
-    assert anchor.find_a_move()
+    assert_needs_a_restart(data, anchor)
+
+
+def test_nor_in_one_whose_contents_were_renamed(data, lock, anchor):
+    lock.path.rename(data.with_name("lock"))
+    syncing.require_anchor(may_be_renamed=True)
     assert_needs_a_restart(data, anchor)
 
 
@@ -86,8 +91,6 @@ def test_a_folder_that_was_only_listed_and_deleted_is_made_again(data, anchor):
     subprocess.run(
         "ls -lR data && du data && rm -r data", shell=True, cwd=data.parent, check=True, timeout=120
     )
-    anchor.find_a_move()
-    data.mkdir()
     syncing.sync_folder(data)
     assert anchor.waiting_for is None
 
@@ -132,11 +135,12 @@ async def test_a_running_node_whose_folder_is_deleted_catches_up(rig):
 
 
 @with_rig("a")
-async def test_a_member_ends_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(rig):
+async def test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(rig):
     await rig.serve()
     (lock := rig.folder / "a/lock").read_bytes()
     lock.unlink()
-    await rig.logs("a", "the journal worker exited")
+    with pytest.raises(Unavailable):
+        await asyncio.wait_for(rig.refs.commit({}, {"key": b"value"}), 120)
     await rig.waits("a", "a restart")
 
 

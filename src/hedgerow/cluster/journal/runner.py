@@ -32,6 +32,7 @@ from hedgerow.cluster.journal.witness_file import WitnessFile
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.format import records
 from hedgerow.storage.refs import Life
+from hedgerow.storage.syncing import require_anchor
 from hedgerow.util.tasks import spawn
 
 KEPT_BYTES = 32 << 20
@@ -173,6 +174,7 @@ class Runner:
 
     @_fatal
     def _on_synced(self, letters: list[Letter]) -> None:
+        require_anchor(may_be_renamed=True)
         for id, message in letters:
             if id == self._me.id:
                 self.member.receive(id, message)

@@ -134,7 +134,7 @@ class _Supervisor:
                 return found
             others = [node for node in self._live.nodes.values() if node != me]
             await admission.compare_buckets(cluster, others, self._supervisors)
-            self._anchor = Anchor(self._folder.root, lock.path, Path(cluster.secrets))
+            self._anchor = Anchor(lock.path, Path(cluster.secrets))
             self._shared |= self._anchor.environment
             stack.enter_context(self._disk)
             logger.info("started")
