@@ -25,7 +25,11 @@ with tempfile.TemporaryDirectory() as folder:
     lab.merge("reviewed", "main")
     laptop.revert(removal.id, "work")
     send(lab, "main", "v2", laptop)
-    laptop.merge("v2", "work")
+    try:
+        laptop.merge("v2", "work")
+    except hedgerow.Conflict as conflict:
+        print(conflict)
+        laptop.merge("v2", "work", prefer="source")
     there = laptop.snapshot("work").head()["id"].to_pylist()
     print("the laptop shows", there)
     send(laptop, "work", "again", lab)

@@ -3,6 +3,7 @@
 import pytest
 
 import hedgerow
+from tests.client.admin.copies import copy_with_stops
 
 
 @pytest.fixture
@@ -50,17 +51,48 @@ def test_a_copied_detach_conflicts_with_a_later_equal_rerun(stores):
         lab.merge("back", "job")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a copy does not ask whose withdrawal a pin has"
-)
-def test_a_second_withdrawal_arrives_after_the_first_is_reverted(stores):
+@pytest.mark.parametrize("is_reverted_first", [True, False])
+def test_a_second_withdrawal_arrives_after_the_first_is_reverted(stores, is_reverted_first):
     lab, laptop = stores
     send(lab, "v1", laptop)
     lab.branch("main").remove(["a"])
     removal = laptop.create_branch("main", "v1").remove(["a"])
     send(laptop, "back", lab)
     lab.merge("back", "main")
-    laptop.revert(removal.id, "main")
     send(lab, "v2", laptop)
-    laptop.merge("v2", "main")
-    assert laptop.snapshot("main").head()["id"].to_pylist() == ["b"]
+    if is_reverted_first:
+        laptop.revert(removal.id, "main")
+        with pytest.raises(hedgerow.Conflict, match="'a' was withdrawn"):
+            laptop.merge("v2", "main")
+        laptop.merge("v2", "main", prefer="source")
+    else:
+        laptop.merge("v2", "main")
+        with pytest.raises(hedgerow.Conflict, match="withdrawn"):
+            laptop.revert(removal.id, "main")
+    send(laptop, "again", lab)
+    lab.merge("again", "main")
+    for store in stores:
+        assert store.snapshot("main").head()["id"].to_pylist() == ["b"]
+
+
+def test_a_withdrawal_that_comes_home_is_not_made_again(stores):
+    lab, laptop = stores
+    send(lab, "v1", laptop)
+    removal = lab.branch("main").remove(["a"])
+    send(lab, "v2", laptop)
+    lab.revert(removal.id, "main")
+    laptop.create_branch("main", "v2").import_rows({"id": ["c"]})
+    send(laptop, "back", lab)
+    lab.merge("back", "main")
+    assert sorted(lab.snapshot("main").head()["id"].to_pylist()) == ["a", "b", "c"]
+
+
+def test_a_stopped_copy_makes_a_second_withdrawal_once(stores):
+    lab, laptop = stores
+    for name in "v1", "v2":
+        send(lab, name, laptop)
+        lab.branch("main").remove(["a"])
+    lab.branch("main").import_rows({"id": ["c"]})
+    lab.pin("main", "v3")
+    copy_with_stops(lab, "v3", laptop)
+    assert [each.added for each in laptop.log("v3") if len(each.parents) == 1] == [1, 0]

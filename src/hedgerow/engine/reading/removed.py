@@ -8,9 +8,11 @@ import pyarrow as pa
 from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
+from hedgerow.engine.rules import stored_cells
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_ids, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
+from hedgerow.util.pace import pace
 
 PAGE_SEGMENTS = 256
 PAGE_ROWS = 1 << 15
@@ -26,13 +28,35 @@ async def withdrawn(
     engine: Engine, versions: Sequence[Version], ids: pa.Array, or_restored: bool = False
 ) -> pa.Array:
     """Those that the first version which knows them has withdrawn."""
-    claims = claim_ids(engine.store.secret, ids)
-    at, is_withdrawn = np.arange(len(ids)), np.zeros(len(ids), bool)
+    is_withdrawn = np.zeros(len(ids), bool)
+    async for at, version, found, claims in _revised(engine, versions, ids):
+        is_withdrawn[at] = await withdrawals.among(engine, version, found, claims, or_restored)
+    return ids.filter(is_withdrawn)
+
+
+async def withdrawal_names(engine: Engine, versions: Sequence[Version], ids: pa.Array) -> pa.Table:
+    """An "id" and a "name" for each withdrawal that the first version which knows the id has not reverted."""
+    owners, names = list[int](), list[bytes]()
+    async for at, version, found, claims in _revised(engine, versions, ids):
+        _, cells = await withdrawals.beyond(
+            await withdrawals.read_rows(engine, version, found, claims), [], len(at)
+        )
+        async for owner, cell in pace.each(zip(at.tolist(), cells.to_pylist(), strict=True)):
+            names += stored_cells.names_of_removals(cell)
+            owners += [owner] * (len(names) - len(owners))
+    return pa.table({"id": ids.take(pa.array(owners, pa.int64())), "name": pa.array(names, pa.binary())})
+
+
+async def _revised(
+    engine: Engine, versions: Sequence[Version], ids: pa.Array
+) -> AsyncIterator[tuple[I64, Version, lookup.Found, Claims]]:
+    """For each version, the ids that it is the first to know, and has revisions of."""
+    claims, at = claim_ids(engine.store.secret, ids), np.arange(len(ids))
     for version in versions:
         found = await lookup.find(version, await lookup.probe(engine, version, claims.take(at)), len(at))
-        is_withdrawn[at] = await withdrawals.among(engine, version, found, claims.take(at), or_restored)
+        if len(own := np.flatnonzero(found.revisions)):
+            yield at[own], version, found.take(own), claims.take(at[own])
         at = at[(found.rows | found.revisions) == 0]
-    return ids.filter(is_withdrawn)
 
 
 async def page(engine: Engine, version: Version, after: int, with_shown: bool = False) -> pa.Table:

@@ -61,6 +61,10 @@ def times_of_removals(cells: list[bytes]) -> set[int]:
     return {each.time for encoded in cells for each in _DECODER.decode(encoded)[1]}
 
 
+def names_of_removals(encoded: bytes) -> list[bytes]:
+    return [each.name for each in _DECODER.decode(encoded)[1]]
+
+
 class Field(NamedTuple):
     """A name in an encoded cell, or a time with the byte that gives its width."""
 

@@ -88,6 +88,21 @@ def withdrawn(snapshot: Snapshot, ids: Ids, or_restored: bool = False) -> Ids:
     return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, with_shown=or_restored), ids))
 
 
+def withdrawn_anew(snapshot: Snapshot, ids: Ids, others: Iterable[tuple[Snapshot, Ids]]) -> Ids:
+    """Those with a withdrawal that none of some other commits of its store has. Each counts only for some ids."""
+
+    def names(commit: Snapshot, ids: Ids) -> pa.Table:
+        return pa.concat_tables(_answers(commit, ListRemoved(commit.id, withdrawn=True, named=True), ids))
+
+    if not ids:
+        return NONE
+    new = names(snapshot, ids)
+    for other, counted in others:
+        if asked := counted & Ids.of([new]):
+            new = new.join(names(other, asked), ["id", "name"], join_type="left anti", use_threads=False)
+    return Ids.of([new])
+
+
 def revised(snapshot: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose rows, or values of a key, were ever removed or replaced."""
     return Ids.of(_answers(snapshot, KeptOut(snapshot.id, *_owner(column)), ids))
