@@ -36,19 +36,49 @@ def test_a_value_that_was_restored_under_a_removed_row_stays(stores):
     assert lab.snapshot("main").get(["a"])["p/k"].to_pylist() == [1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a copied removal dates from its arrival"
-)
-def test_a_copied_detach_conflicts_with_a_later_equal_rerun(stores):
+@pytest.fixture
+def rerun(stores):
+    """The laptop detaches a value, and then the lab's job attaches it again."""
     lab, laptop = stores
     job = lab.create_branch("job", "main")
     lab.branch("main").attach("p", values := {"id": ["a"], "k": [1]})
     send(lab, "v1", laptop)
     laptop.create_branch("main", "v1").detach("p")
     job.attach("p", values)
+    return stores
+
+
+@pytest.mark.parametrize("prefer", ["into", "source"])
+def test_a_copied_detach_conflicts_with_a_later_equal_rerun(rerun, prefer):
+    lab, laptop = rerun
     send(laptop, "back", lab)
     with pytest.raises(hedgerow.Conflict):
         lab.merge("back", "job")
+    assert lab.merge("back", "main").removed == 1
+    lab.merge("back", "job", prefer=prefer)
+    laptop.branch("main").import_rows({"id": ["c"]})
+    send(laptop, "next", lab)
+    lab.merge("next", "job")
+    assert lab.snapshot("job").keys() == ({"p/k": 1} if prefer == "into" else {})
+
+
+def test_so_does_a_copied_withdrawal(stores):
+    lab, laptop = stores
+    send(lab, "v1", laptop)
+    lab.branch("main").remove(["a"])
+    laptop.create_branch("job").import_rows({"id": ["a"]})
+    send(lab, "v2", laptop)
+    with pytest.raises(hedgerow.Conflict):
+        laptop.merge("v2", "job")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="that merge kept no time of the rerun")
+def test_and_with_a_rerun_that_was_merged_as_unchanged(rerun):
+    lab, laptop = rerun
+    lab.merge("job", "main")
+    send(laptop, "back", lab)
+    with pytest.raises(hedgerow.Conflict):
+        lab.merge("back", "main")
 
 
 @pytest.mark.parametrize("is_reverted_first", [True, False])

@@ -18,7 +18,7 @@ union, needs no base, and ends the same in any order:
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
 | A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
-| A copied removal | has the name of its name in the past. It may be older than any put that it does not know. | 3 |
+| A copied removal | has the name of its name in the past. It may be older than any put or rerun that it does not know. | 3 |
 | A cell is withdrawn | if it has a withdrawal, and no content stands. | 2 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
 | A merge | is refused in the five cases of `_objection`, unless it prefers a side. | 3, 8 |
@@ -299,10 +299,17 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell, namer: Namer) -> bool:
             }
             if late and not (late <= other.puts.keys() and _late(other, name, removal)):
                 return True
-            unknown = set(_late(side, name, Removal(removal.content, 0))) - other.puts.keys()
-            if any(not both.has_superseded(each) for each in unknown) and both.is_copied(name, namer):
+            written = _late(side, name, Removal(removal.content, 0))
+            if any(_is_unseen(each, side, other, both) for each in written) and both.is_copied(name, namer):
                 return True
     return False
+
+
+def _is_unseen(put: bytes, side: Cell, other: Cell, both: Cell) -> bool:
+    """Whether a side has a live put that the other lacks, or has made a known one again since."""
+    if put not in other.puts:
+        return not both.has_superseded(put)
+    return not side.has_superseded(put) and side.puts[put].time > other.puts[put].time
 
 
 def _late(cell: Cell, name: bytes, removal: Removal) -> list[bytes]:
