@@ -1,5 +1,7 @@
 """A cut's words are in its `text` and in its `supervisions`, and either may be the one that was corrected."""
 
+import json
+
 import pyarrow.parquet as pq
 import pytest
 from corpora import RATE, jsonl, wav
@@ -7,39 +9,152 @@ from corpora import RATE, jsonl, wav
 import hedgerow
 from hedgerow.corpus import export_snapshot
 
+EVERY_WAY = pytest.mark.parametrize("export", ["here", "copy", "later copy", "copy of a copy"], indirect=True)
 
-@pytest.fixture
-def edited(lab):
-    source = {"type": "file", "channels": [0], "source": "r.wav"}
-    recording = {"id": "r", "sources": [source], "sampling_rate": RATE, "duration": 2.0}
-    said = {"id": "a", "recording_id": "r", "start": 0, "duration": 1.0, "text": "I am Zelda"}
-    said |= {"custom": {"raw": "Zelda"}, "alignment": {"word": [["Zelda", 0.5, 0.5]]}}
-    cut = {"id": "a", "type": "MonoCut", "duration": 2.0, "recording": recording, "supervisions": [said]}
-    lab.load({"cuts.jsonl": jsonl(cut), "r.wav": wav(0, 2)})
-    stored = lab.store.snapshot("main").get(["a"], ["id", "supervisions"])
-    [row] = stored.to_pylist()
-    row["supervisions"][0]["text"] = "I am [name]"
-    lab.store.branch("main").import_rows(stored.from_pylist([row], stored.schema), replace=True)
+
+def load(lab, **texts):
+    def cut(id, said):
+        source = {"type": "file", "channels": [0], "source": "r.wav"}
+        recording = {"id": "r", "sources": [source], "sampling_rate": RATE, "duration": 2.0}
+        supervisions = [
+            {"id": f"s{at}", "recording_id": "r", "start": at, "duration": 1.0, "text": text}
+            | {"custom": {"raw": text, "room": "attic"}, "alignment": aligned(text)}
+            for at, text in enumerate(said.split("|"))
+        ]
+        return {
+            "id": id,
+            "type": "MonoCut",
+            "duration": 2.0,
+            "recording": recording,
+            "supervisions": supervisions,
+        }
+
+    lab.load({"cuts.jsonl": jsonl(*(cut(*each) for each in texts.items())), "r.wav": wav(0, 2)})
     return lab.store
 
 
-def exported(snapshot, folder):
-    export_snapshot(snapshot, folder / "exported", "parquet")
-    [row] = pq.read_table(folder / "exported/part-00000.parquet").to_pylist()
-    assert "Zelda" not in str(row)
-    return {row["text"], row["supervisions"][0]["text"]}
+def aligned(text):
+    return {"word": [[word, 0.5, 0.5] for word in text.split()]}
 
 
-def test_an_edit_of_the_supervisions_alone_is_exported(edited, tmp_path):
-    assert exported(edited.snapshot("main"), tmp_path) == {"I am [name]"}
+def edit(store, text, id="a", **more):
+    stored = store.snapshot("main").get([id], ["id", "supervisions"])
+    [row] = stored.to_pylist()
+    row["supervisions"][0] |= {"text": text, **more}
+    return store.branch("main").import_rows(stored.from_pylist([row], stored.schema), replace=True)
 
 
-def test_a_later_correction_of_the_text_counts(edited, tmp_path):
-    edited.branch("main").import_rows({"id": ["a"], "text": ["I am"]}, replace=True)
-    assert exported(edited.snapshot("main"), tmp_path) == {"I am"}
+def correct(store, text, id="a"):
+    return store.branch("main").import_rows({"id": [id], "text": [text]}, replace=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has no earlier rows")
-def test_so_does_the_edit_in_a_copy(edited, tmp_path):
-    edited.pin("main", "v1")
-    assert exported(edited.copy("v1", hedgerow.connect(tmp_path / "other")), tmp_path) == {"I am [name]"}
+@pytest.fixture
+def store(lab):
+    return load(lab, a="I is Zelda")
+
+
+@pytest.fixture(params=["here", "copy"])
+def export(request, tmp_path):
+    """It gives the rows and the report."""
+
+    def exported(store, **options):
+        snapshot = store.snapshot("main")
+        if request.param == "later copy":
+            store.pin([each for each in store.log("main") if each.added][-1].id, "v1")
+            store.copy("v1", hedgerow.connect(tmp_path / "0"))
+        if request.param != "here":
+            store.pin("main", "v2")
+            for at in range(1 + (request.param == "copy of a copy")):
+                snapshot = store.copy("v2", store := hedgerow.connect(tmp_path / str(at)))
+        report = export_snapshot(snapshot, tmp_path / "exported", "parquet", **options)
+        rows = pq.read_table(tmp_path / "exported/part-00000.parquet").to_pylist()
+        assert "Zelda" not in str(rows)
+        return rows, report
+
+    return exported
+
+
+def texts(rows):
+    assert all(row["text"] == " ".join(one["text"] for one in row["supervisions"]) for row in rows)
+    assert all("attic" in one["custom"] for row in rows for one in row["supervisions"])
+    return [row["text"] for row in rows]
+
+
+def test_an_edit_of_the_supervisions_alone_is_exported(store, export):
+    edit(store, "I am [name]")
+    assert texts(export(store)[0]) == ["I am [name]"]
+
+
+def test_a_later_correction_of_the_text_counts(store, export):
+    edit(store, "I am [name]")
+    correct(store, "I am")
+    assert texts(export(store)[0]) == ["I am"]
+
+
+@pytest.mark.parametrize("before", ["text", "both", "reverted", "edit"])
+def test_an_edit_counts_after_other_corrections(store, export, before):
+    if before != "edit":
+        correction = correct(store, "I am Zelda")
+    if before in ("both", "edit"):
+        edit(store, "I am Zelda")
+    if before == "reverted":
+        store.revert(correction.id, "main")
+    edit(store, "I am [name]")
+    assert texts(export(store)[0]) == ["I am [name]"]
+
+
+def test_a_text_counts_that_a_reverted_correction_of_both_had(store, export):
+    first = correct(store, "I am [name]")
+    store.revert(edit(store, "I am [name]").id, "main")
+    store.revert(first.id, "main")
+    correct(store, "I am [name]")
+    assert texts(export(store)[0]) == ["I am [name]"]
+
+
+def test_an_edit_counts_for_the_text_alone(store, export):
+    edit(store, "I am [name]")
+    assert export(store, columns=["text"])[0][0]["text"] == "I am [name]"
+
+
+@EVERY_WAY
+def test_a_redaction_of_both_leaves_no_word(store, export):
+    correct(store, "I is [name]")
+    edit(store, "I is [name]")
+    assert texts(export(store)[0]) == ["I is [name]"]
+
+
+@EVERY_WAY
+def test_each_row_has_its_own_side(lab, export):
+    store = load(lab, **dict.fromkeys("abdf", "Zelda"), c="plain", e="plain")
+    for id, change in zip("abdf", [edit, correct, edit, edit], strict=True):
+        change(store, f"name {id}", id)
+    rows, _ = export(store)
+    assert [row["id"] for row in rows] == store.snapshot("main").head()["id"].to_pylist()
+    assert sorted(texts(rows)) == ["name a", "name b", "name d", "name f", "plain", "plain"]
+
+
+def test_a_row_is_named_if_each_side_has_what_the_other_lost(lab, export):
+    store = load(lab, a="Zelda met Link", b="plain")
+    correct(store, "[name] met Link")
+    edit(store, "Zelda met [name]")
+    rows, report = export(store)
+    assert texts(rows) == ["plain"]
+    assert [each.id for each in report.problems] == ["a"] and (report.added, report.done) == (1, 2)
+
+
+def test_alignments_of_the_words_that_stand_are_kept(lab, export):
+    store = load(lab, a="Zelda|good day")
+    edit(store, "hello", alignment=json.dumps(aligned("hello")))
+    [row], _ = export(store)
+    assert [json.loads(one["alignment"]) for one in row["supervisions"]] == [
+        aligned("hello"),
+        aligned("good day"),
+    ]
+
+
+def test_a_correction_of_the_speaker_keeps_an_edit(lab, store, export):
+    edit(store, "I am [name]")
+    said = {"id": "s0", "recording_id": "r", "start": 0, "duration": 1.0, "speaker": "p1"}
+    line = {"id": "a", "type": "MonoCut", "duration": 2.0, "supervisions": [said]}
+    lab.load({"fix.jsonl": jsonl(line)}, "fix.jsonl", replace=True, audio=False)
+    assert texts(export(store)[0]) == ["I am [name]"]

@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.column_names import is_key_column
+from hedgerow.client.reading.cuts import Cut, are_lhotses, said_columns
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import Cells, cells_of
@@ -35,7 +36,7 @@ from hedgerow.corpus.names import (
     is_text_column,
 )
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.supervisions import are_lhotses, completed, said_columns
+from hedgerow.corpus.supervisions import completed
 from hedgerow.corpus.times import is_time, span_columns, times_of
 from hedgerow.errors import InvalidInput
 
@@ -144,10 +145,16 @@ def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Ite
         }
         theirs = held.last_seen(ids, list(names.values()))
         cells = {name: table[column].to_pylist() for name, column in names.items()}
+        stored = {id: {name: it.get(column) for name, column in names.items()} for id, it in theirs.items()}
+        settled = held.settled(stored)
         for row in (row for row, sample in enumerate(ids) if item.said[row] and sample in theirs):
-            old = {name: theirs[ids[row]].get(column) for name, column in names.items()}
+            old = dict(stored[ids[row]])
+            supervisions = old.pop("supervisions", None)
+            cut = settled.get(ids[row], Cut(old, supervisions, None))
             try:
-                whole = completed(item.said[row], old.pop("supervisions", None), old)
+                if any(name not in one for name in cut.unclear for one in item.said[row]):
+                    raise BadRow(cut.refusal())
+                whole = completed(item.said[row], supervisions, old | cut.columns)
             except BadRow as error:
                 causes[row] = str(error)
                 continue

@@ -76,10 +76,9 @@ def export_snapshot(
         for batch in reader:
             step = max(1, min(SLICE_ROWS, len(batch) * min(shard_bytes, 8 << 20) // max(1, batch.nbytes)))
             for start in range(0, len(batch), step):
+                part = with_current_words(batch.slice(start, step), snapshot, str(folder), tally)
+                part = part.drop_columns(beside)
                 left_out = report.left_out
-                part = with_current_words(batch.slice(start, step), snapshot, report.notes).drop_columns(
-                    beside
-                )
                 yield cut_to_their_places(part, str(folder), tally) if cuts else part
                 tally.advance(len(part) - (report.left_out - left_out))
 

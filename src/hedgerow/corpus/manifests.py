@@ -7,13 +7,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from hedgerow.client.reading.cuts import are_lhotses
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS
 from hedgerow.corpus import sound
 from hedgerow.corpus.model import BadRow
 from hedgerow.corpus.names import PLACE_COLUMNS, SPEAKER_COLUMNS, find_column
 from hedgerow.corpus.places import span
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.supervisions import are_lhotses, corrected
+from hedgerow.corpus.supervisions import corrected
 
 Sample = dict[str, Any]
 

@@ -1,43 +1,15 @@
-"""A Lhotse cut's row has its words twice: in columns, and in its supervisions. The columns count, unless only
-the supervisions were edited.
-"""
+"""Making a Lhotse cut's supervisions agree with the columns that repeat their words."""
 
 from __future__ import annotations
 
-import json
-from collections.abc import Container, Sequence
-from contextlib import suppress
+from collections.abc import Sequence
 from typing import Any
 
+from hedgerow.client.reading.cuts import are_lhotses, said_columns
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS, Rewording, without_words, words_in
 from hedgerow.corpus.model import BadRow
 
-OTHER_FIELDS = "channel", "alignment", "custom"
-"""Those that a supervision may omit, beside its words."""
 _UNKNOWN = object()
-
-
-def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
-    said = [one["text"] for one in sorted(supervisions, key=lambda one: one["start"]) if one["text"]]
-    columns: dict[str, Any] = {
-        "text": " ".join(said) if any(one["text"] is not None for one in supervisions) else None
-    }
-    for name in SAID_COLUMNS[1:]:
-        values = {one[name] for one in supervisions}
-        columns[name] = values.pop() if len(values) == 1 else None
-    return columns
-
-
-def are_lhotses(supervisions: object) -> bool:
-    fields = {"recording_id", "start", "duration", *OTHER_FIELDS, *SAID_COLUMNS}
-    return (
-        isinstance(supervisions, list)
-        and bool(supervisions)
-        and all(
-            isinstance(one, dict) and fields <= one.keys() and None not in (one["start"], one["duration"])
-            for one in supervisions
-        )
-    )
 
 
 def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> list[dict[str, Any]]:
@@ -51,31 +23,8 @@ def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> li
         channels = sorted({channel for one in supervisions for channel in one["channel"] or ()})
         joined = {"start": start, "duration": round(end - start, 9), "channel": channels, "custom": None}
         supervisions = [supervisions[0] | said_columns(supervisions) | joined]
-    return without_replaced([one | changes for one in supervisions], changes, gone)
-
-
-def edited_alone(
-    supervisions: list[dict[str, Any]], columns: dict[str, Any], pasts: list[dict[str, Any]]
-) -> dict[str, Any]:
-    """What the supervisions now say, for each column that never changed and that earlier ones agreed with."""
-    now, agreed = said_columns(supervisions), set[str]()
-    for past in pasts:
-        with suppress(TypeError, ValueError):
-            if are_lhotses(then := json.loads(past["supervisions"])):
-                agreed |= columns.keys() - _changes(then, columns).keys()
-    return {
-        name: now[name]
-        for name in agreed
-        if now[name] != columns[name] and all(past[name] == columns[name] for past in pasts)
-    }
-
-
-def without_replaced(
-    supervisions: list[dict[str, Any]], names: Container[str], gone: Rewording
-) -> list[dict[str, Any]]:
-    """Less the alignments and custom fields that repeat the earlier words of these columns."""
-    cleared = {"alignment": None} if "text" in names else {}
-    return [one | cleared | {"custom": without_words(one["custom"], gone)} for one in supervisions]
+    cleared = {"alignment": None} if "text" in changes else {}
+    return [one | changes | cleared | {"custom": without_words(one["custom"], gone)} for one in supervisions]
 
 
 def completed(given: Sequence[dict[str, Any]], stored: Any, columns: dict[str, Any]) -> list[dict[str, Any]]:

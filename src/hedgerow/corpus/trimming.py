@@ -2,79 +2,58 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import pyarrow as pa
 
 from hedgerow import Snapshot
-from hedgerow.client.reading.replaced_words import (
-    SAID_COLUMNS,
-    Rewording,
-    left_out,
-    pasts_of,
-    without_words,
-    words_in,
-)
+from hedgerow.client.reading import cuts
+from hedgerow.client.reading.replaced_words import SAID_COLUMNS, left_out, without_words
 from hedgerow.corpus import cutting, places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS
-from hedgerow.corpus.supervisions import (
-    are_lhotses,
-    corrected,
-    edited_alone,
-    replaced_words,
-    without_replaced,
-)
+from hedgerow.corpus.supervisions import corrected, replaced_words
 
 _MOST_NOTES = 20
 
 
 def needed_for(names: Sequence[str]) -> list[str]:
     """The columns that show which words in these have been replaced."""
-    has_copies = {"supervisions", "alignment", "custom"}.intersection(names)
-    return [*SAID_COLUMNS, "supervisions", "recording_id"] if has_copies else []
+    has_words = {*SAID_COLUMNS, "supervisions", "alignment", "custom"}.intersection(names)
+    return [*SAID_COLUMNS, "supervisions", "recording_id"] if has_words else []
 
 
-def with_current_words(rows: pa.RecordBatch, snapshot: Snapshot, notes: list[str]) -> pa.RecordBatch:
-    texts = {field.name for field in rows.schema if field.type == pa.string()}
-    if said := [name for name in SAID_COLUMNS if name in rows.schema.names and name in _said_in(rows.schema)]:
-        supervisions = rows["supervisions"].to_pylist()
-        customs = rows["custom"].to_pylist() if "custom" in texts else [None] * len(rows)
-        cells = list(cells_of(rows.select(said))) if any(map(are_lhotses, supervisions)) else []
-        differing = [
-            at
-            for at, row in enumerate(cells)
-            if are_lhotses(old := supervisions[at]) and corrected(old, row) is not old
-        ]
-        ids, followers = [rows["id"][at].as_py() for at in differing], set[str]()
-        for at, pasts in zip(
-            differing, pasts_of(snapshot.session, snapshot.id, ids, "supervisions"), strict=True
-        ):
-            old, row = supervisions[at], cells[at]
-            row |= (edits := edited_alone(old, {name: row[name] for name in texts & row.keys()}, pasts))
-            followers.update(edits)
-            was = words_in([past[name] for past in pasts for name in row])
-            gone = Rewording(was, words_in([*row.values()]))
-            old, customs[at] = without_replaced(old, edits, gone), without_words(customs[at], gone)
-            supervisions[at] = corrected(old, row)
-            customs[at] = without_words(customs[at], replaced_words(old, row))
-        for name in followers:
-            rows = _with(rows, name, [row[name] for row in cells])
-        if differing:
-            rows = _with(rows, "supervisions", supervisions)
-            rows = _with(rows, "custom", customs) if "custom" in texts else rows
+def with_current_words(rows: pa.RecordBatch, snapshot: Snapshot, folder: str, tally: Tally) -> pa.RecordBatch:
+    if stored := cuts.among(rows):
+        rows = _with_cuts(rows, stored | cuts.settled(stored, snapshot.session, snapshot.id), folder, tally)
     rows, fields = left_out(rows, snapshot.session, snapshot.id)
     found = (f"{name!r} was left out where it may hold words that a correction replaced" for name in fields)
+    notes = tally.report.notes
     notes += sorted(set(found).difference(notes))[: max(0, _MOST_NOTES - len(notes))]
     return rows
 
 
-def _said_in(schema: pa.Schema) -> set[str]:
-    """The fields of text in a column of supervisions."""
-    kind = schema.field("supervisions").type if "supervisions" in schema.names else pa.null()
-    fields = kind.value_type if pa.types.is_list(kind) and pa.types.is_struct(kind.value_type) else ()
-    return {field.name for field in fields if field.type == pa.string()}
+def _with_cuts(rows: pa.RecordBatch, found: dict[str, cuts.Cut], folder: str, tally: Tally) -> pa.RecordBatch:
+    """Each cut's supervisions and columns agree."""
+    changes, is_kept = defaultdict[str, dict[int, object]](dict), [True] * len(rows)
+    for at, row in enumerate(cells_of(rows.select(["id", *cuts.said_in(rows.schema)]))):
+        if not (cut := found.get(id := row.pop("id"))):
+            continue
+        if cut.unclear:
+            tally.leave_out(Problem(folder, 0, cut.refusal(), id))
+            is_kept[at] = False
+        row |= cut.columns
+        if (agreeing := corrected(cut.supervisions, row)) is not cut.supervisions or cut.replaced:
+            changes["supervisions"][at] = agreeing
+            if cut.custom is not None:
+                changes["custom"][at] = without_words(cut.custom, replaced_words(cut.supervisions, row))
+        for name in cut.edited:
+            changes[name][at] = row[name]
+    for name, changed in changes.items():
+        rows = _with(rows, name, [changed.get(at, cell) for at, cell in enumerate(rows[name].to_pylist())])
+    return rows if all(is_kept) else rows.filter(is_kept)
 
 
 def cut_to_their_places(rows: pa.RecordBatch, folder: str, tally: Tally) -> pa.RecordBatch:

@@ -20,7 +20,7 @@ from hedgerow.client.session import Session
 from hedgerow.service.questions import PastRows
 
 SAID_COLUMNS = ("text", "speaker", "language", "gender")
-_COPIED, _FOUND_IN = "Copied from the pin ", ", with replaced words in "
+COPIED, _FOUND_IN = "Copied from the pin ", ", with replaced words in "
 _MOST_NAMED_CHARACTERS = 1000
 _ROWS_AT_ONCE = 1024
 _NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|sp)$")  # as aligners mark silence and noise
@@ -53,7 +53,7 @@ def columns_in(schema: pa.Schema) -> list[str]:
 def copy_message(pin: str, fields: set[str] | None) -> str:
     """Without a list of fields, as from 0.6.0, any may hold replaced words."""
     named = "" if fields is None else _FOUND_IN + json.dumps(sorted(fields))
-    return _COPIED + pin + named * (len(named) <= _MOST_NAMED_CHARACTERS)
+    return COPIED + pin + named * (len(named) <= _MOST_NAMED_CHARACTERS)
 
 
 def left_out(rows: pa.RecordBatch, session: Session, commit: str) -> tuple[pa.RecordBatch, set[str]]:
@@ -70,7 +70,7 @@ def left_out(rows: pa.RecordBatch, session: Session, commit: str) -> tuple[pa.Re
 
 
 def pasts_of(session: Session, commit: str, ids: list[str], *more: str) -> Iterator[list[dict[str, Any]]]:
-    """For each id, the `SAID_COLUMNS` of the rows that it has had, and `more` columns."""
+    """For each id, the `SAID_COLUMNS` of the rows that it has had, oldest first, and `more` columns."""
     for start in range(0, len(ids), _ROWS_AT_ONCE):
         part, pasts = ids[start : start + _ROWS_AT_ONCE], defaultdict[str, list[dict[str, Any]]](list)
         for past in session.fetch(
@@ -86,7 +86,7 @@ def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
     if not was and not doubts:
         return set()
     said = words_in([row.get(name) for name in SAID_COLUMNS])
-    rewording, custom = Rewording(words_in([old for _, old in was]), said), _fields(row.get("custom"))
+    rewording, custom = Rewording(words_in([old for _, old in was]), said), fields_of(row.get("custom"))
     went = set[str]()
     for name, value in list(custom.items()):
         field, words = f"custom.{name}", words_in({name: value})
@@ -98,7 +98,7 @@ def _trim(row: dict[str, Any], pasts: list[dict[str, Any]]) -> set[str]:
     if went:
         row["custom"] = _as_json(custom)
     is_reworded = words_in([old for name, old in was if name == "text"]) - words_in(row.get("text"))
-    if (is_reworded or any("alignment" in each for each in doubts)) and not _spells_only(
+    if (is_reworded or any("alignment" in each for each in doubts)) and not spells_only(
         row.get("alignment"), row.get("text")
     ):
         row["alignment"] = None
@@ -114,16 +114,16 @@ class _All:
 @lru_cache(64)
 def _doubted(message: str | None) -> Container[str]:
     """The fields in which a write may have brought replaced words from another store. An unknown one has no message."""
-    if message is not None and not message.startswith(_COPIED):
+    if message is not None and not message.startswith(COPIED):
         return ()
     with suppress(ValueError, TypeError, RecursionError):
         return set(json.JSONDecoder().raw_decode((message or "").partition(_FOUND_IN)[2])[0])
     return _All()
 
 
-def _spells_only(alignment: str | None, text: object) -> bool:
+def spells_only(alignment: str | None, text: object) -> bool:
     """Phones cannot be checked against a text, so they need a tier of words beside them, with none unknown."""
-    tiers = _fields(alignment)
+    tiers = fields_of(alignment)
     with suppress(TypeError, LookupError):
         words = [item for name, items in tiers.items() if "word" in name.lower() for item in items]
         symbols = [item["symbol"] if isinstance(item, dict) else item[0] for item in words]
@@ -186,12 +186,12 @@ def _texts(value: object) -> list[str]:
 
 def without_words(custom: str | None, rewording: Rewording) -> str | None:
     """A JSON object, less the fields that have a word that was replaced."""
-    fields = _fields(custom)
+    fields = fields_of(custom)
     kept = {name: value for name, value in fields.items() if not rewording.shows_in(words_in({name: value}))}
     return custom if len(kept) == len(fields) else _as_json(kept)
 
 
-def _fields(text: Any) -> dict[str, Any]:
+def fields_of(text: Any) -> dict[str, Any]:
     with suppress(TypeError, ValueError, RecursionError):
         return {**json.loads(text)}
     return {}

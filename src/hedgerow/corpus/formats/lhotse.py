@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 import pyarrow as pa
 
+from hedgerow.client.reading.cuts import OTHER_FIELDS, said_columns
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS
 from hedgerow.corpus import text, tree
 from hedgerow.corpus.formats.jsonl import first_keys, rows_of
@@ -22,7 +23,6 @@ from hedgerow.corpus.model import Audio, BadRow, Head, Item, Problem, Reading, R
 from hedgerow.corpus.names import PART_COLUMNS
 from hedgerow.corpus.sound import OVERSHOOT_S, WHOLE_WITHIN_S
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.supervisions import OTHER_FIELDS, said_columns
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 

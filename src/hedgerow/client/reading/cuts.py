@@ -1,0 +1,222 @@
+"""A Lhotse cut's row has its words twice: in columns, and in its supervisions. Its earlier rows show which count.
+
+A copy carries none of those, so the message of each of its writes says what its sender found in them.
+"""
+
+import json
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from hedgerow.client.reading.replaced_words import (
+    COPIED,
+    SAID_COLUMNS,
+    Rewording,
+    fields_of,
+    pasts_of,
+    spells_only,
+    without_words,
+    words_in,
+)
+from hedgerow.client.session import Session
+
+Supervisions = list[dict[str, Any]]
+OTHER_FIELDS = "channel", "alignment", "custom"
+"""Those that a supervision may omit, beside its words."""
+_FOUND = ", with cuts "
+_MOST_NAMED_CHARACTERS = 300
+_ANY = "*"
+
+
+class Cut(NamedTuple):
+    """A row's columns of words, supervisions and `custom`, with what its history says of them."""
+
+    columns: dict[str, Any]
+    supervisions: Supervisions
+    custom: str | None
+    edited: Sequence[str] = ()
+    """The columns that follow an edit of the supervisions."""
+    unclear: Sequence[str] = ()
+    """Those that have a word which such an edit replaced, while the supervisions have one that the column lost."""
+    replaced: Sequence[str] = ()
+    """The fields that went for their replaced words: `alignment`, and each `custom.NAME`."""
+
+    def differs(self) -> bool:
+        return not self.columns.items() <= said_columns(self.supervisions).items()
+
+    def refusal(self) -> str:
+        return f"its {self.unclear[0]!r} and its supervisions were each corrected alone; make them agree"
+
+
+class _Past(NamedTuple):
+    columns: dict[str, Any]
+    supervisions: Supervisions
+    said: dict[str, Any]
+    sent: dict[str, Any] | None
+    """What the copy that wrote it found."""
+
+
+def said_columns(supervisions: Supervisions) -> dict[str, Any]:
+    said = [one["text"] for one in sorted(supervisions, key=lambda one: one["start"]) if one["text"]]
+    columns: dict[str, Any] = {
+        "text": " ".join(said) if any(one["text"] is not None for one in supervisions) else None
+    }
+    for name in SAID_COLUMNS[1:]:
+        values = {one[name] for one in supervisions}
+        columns[name] = values.pop() if len(values) == 1 else None
+    return columns
+
+
+def are_lhotses(supervisions: object) -> bool:
+    fields = {"recording_id", "start", "duration", *OTHER_FIELDS, *SAID_COLUMNS}
+    return (
+        isinstance(supervisions, list)
+        and bool(supervisions)
+        and all(
+            isinstance(one, dict) and fields <= one.keys() and None not in (one["start"], one["duration"])
+            for one in supervisions
+        )
+    )
+
+
+def said_in(schema: pa.Schema) -> list[str]:
+    """The columns of words that are also fields of text in a column of supervisions."""
+    kind = schema.field("supervisions").type if "supervisions" in schema.names else pa.null()
+    fields = kind.value_type if pa.types.is_list(kind) and pa.types.is_struct(kind.value_type) else ()
+    texts = {field.name for field in fields if field.type == pa.string()}
+    return [name for name in SAID_COLUMNS if name in schema.names and name in texts]
+
+
+def among(rows: pa.Table | pa.RecordBatch) -> dict[str, Cut]:
+    """By id, as they are stored. Only columns of text are read."""
+    if not (said := said_in(rows.schema)):
+        return {}
+    names = [name for name in (*said, "custom") if name in rows.schema.names]
+    names = [name for name in names if rows.schema.field(name).type == pa.string()]
+    return {
+        row["id"]: Cut({it: row[it] for it in said if it in row}, row["supervisions"], row.get("custom"))
+        for row in rows.select(["id", "supervisions", *names]).to_pylist()
+        if are_lhotses(row["supervisions"])
+    }
+
+
+def settled(cuts: dict[str, Cut], session: Session, commit: str) -> dict[str, Cut]:
+    """Those that have a history: with the columns that follow an edit, and less the fields with replaced words."""
+    asked = [id for id, cut in cuts.items() if cut.differs() or _repeats_words(cut)]
+    asked = [
+        id
+        for id, pasts in zip(asked, pasts_of(session, commit, asked), strict=True)
+        if len(pasts) > 1 or any(_sent(each["message"]) for each in pasts)
+    ]
+    return {
+        id: _settled(cuts[id], list(map(_past, pasts)))
+        for id, pasts in zip(asked, pasts_of(session, commit, asked, "supervisions"), strict=True)
+    }
+
+
+def with_messages(
+    rows: pa.Table, message: str, session: Session, commit: str
+) -> Iterator[tuple[pa.Table, str]]:
+    """The writes of a copy. Its rows are parted where one message cannot say whose words count."""
+
+    def part(stop: int) -> tuple[pa.Table, str]:
+        named = sorted(replaced) if len(json.dumps([*replaced])) <= _MOST_NAMED_CHARACTERS else [_ANY]
+        if verdict is None and not named:
+            return rows[start:stop], message
+        said = dict(zip(["edited", "unclear"], verdict or ((), ()), strict=True)) | {"replaced": named}
+        pin, comma, rest = message.partition(", ")
+        return rows[start:stop], pin + _FOUND + json.dumps(said) + comma + rest
+
+    found = settled(cuts := among(rows), session, commit)
+    start, replaced = 0, set[str]()
+    verdict: tuple[tuple[str, ...], tuple[str, ...]] | None = None
+    for at, id in enumerate(rows["id"].to_pylist() if cuts else ()):
+        if cut := found.get(id, cuts.get(id)):
+            own = (tuple(cut.edited), tuple(cut.unclear)) if cuts[id].differs() else verdict
+            if verdict not in (None, own):
+                yield part(at)
+                start, replaced = at, set()
+            verdict = own
+            replaced.update(cut.replaced)
+    yield part(len(rows))
+
+
+def _repeats_words(cut: Cut) -> bool:
+    return bool(cut.custom) or any(one["alignment"] or one["custom"] for one in cut.supervisions)
+
+
+def _past(row: dict[str, Any]) -> _Past:
+    with suppress(TypeError, ValueError):
+        if are_lhotses(then := json.loads(row["supervisions"])):
+            return _Past(row, then, said_columns(then), _sent(row["message"]))
+    return _Past(row, [], {}, None)
+
+
+@lru_cache(64)
+def _sent(message: str | None) -> dict[str, Any] | None:
+    with suppress(ValueError, TypeError, LookupError, RecursionError):
+        if message and message.startswith(COPIED):
+            found = json.JSONDecoder().raw_decode(message.partition(_FOUND)[2])[0]
+            return {name: list(found[name]) for name in ("edited", "unclear", "replaced")}
+    return None
+
+
+def _settled(cut: Cut, pasts: list[_Past]) -> Cut:
+    """`pasts` are in the order of their writes."""
+    now = said_columns(cut.supervisions)
+    verdicts = {it: _verdict(it, cell, now[it], pasts) for it, cell in cut.columns.items() if cell != now[it]}
+    edited, unclear = ([it for it in verdicts if verdicts[it] == kind] for kind in ("edited", "unclear"))
+    columns = cut.columns | {name: now[name] for name in edited}
+    earlier = [one for each in pasts for one in each.supervisions]
+    was = words_in([_words_of(each.columns) for each in pasts] + list(map(_words_of, earlier)))
+    gone = Rewording(was, words_in([*columns.values(), *map(_words_of, cut.supervisions)]))
+    named = {field for each in pasts if each.sent for field in each.sent["replaced"]}
+    replaced = set[str]()
+
+    def trimmed(custom: str | None) -> str | None:
+        doubted = [
+            {name: value} for name, value in fields_of(custom).items() if {_ANY, f"custom.{name}"} & named
+        ]
+        kept = without_words(without_words(custom, gone), Rewording(words_in(doubted), gone.said))
+        replaced.update(f"custom.{name}" for name in fields_of(custom).keys() - fields_of(kept).keys())
+        return kept
+
+    def current(one: dict[str, Any]) -> dict[str, Any]:
+        own = [each["text"] for past in pasts for each in _namesakes(one, past) or past.supervisions]
+        is_reworded = words_in(own) - words_in(one["text"]) or {_ANY, "alignment"} & named
+        if is_reworded and not spells_only(one["alignment"], one["text"]):
+            replaced.add("alignment")
+            one = one | {"alignment": None}
+        return one | {"custom": trimmed(one["custom"])}
+
+    supervisions, custom = list(map(current, cut.supervisions)), trimmed(cut.custom)
+    return Cut(columns, supervisions, custom, edited, unclear, sorted(replaced))
+
+
+def _namesakes(one: dict[str, Any], past: _Past) -> Supervisions:
+    return [each for each in past.supervisions if each.get("id") == one.get("id")]
+
+
+def _words_of(row: dict[str, Any]) -> list[Any]:
+    return [row[name] for name in SAID_COLUMNS]
+
+
+def _verdict(name: str, cell: str | None, said: str | None, pasts: list[_Past]) -> str:
+    """The supervisions were edited if their words first came in a write that left the column as it was."""
+    first = next((at for at, each in enumerate(pasts) if each.said and each.said[name] == said), None)
+    if first is None or pasts[first].columns[name] != cell:
+        return ""
+    if sent := pasts[first].sent:
+        return next((kind for kind in ("edited", "unclear") if name in sent[kind]), "")
+    if not (before := [each for each in pasts[:first] if each.said and each.columns[name] == cell]):
+        return ""
+    if any(each.said[name] == cell or (each.sent and name in each.sent["edited"]) for each in before):
+        return "edited"
+    # The column was corrected alone, and then they were.
+    old, column, now = words_in(before[0].said[name]), words_in(cell), words_in(said)
+    if not (old - column) & now:
+        return "edited"
+    return "unclear" if (old - now) & column else ""
