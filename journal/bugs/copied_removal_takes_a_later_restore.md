@@ -8,6 +8,8 @@
 
 **Fix.** A copied removal is marked, and conflicts with any live put of its content that its side does not know. That refuses needlessly where the removal really came later, which no store can tell. An earlier time would not do, since the time also finds the commit that made the removal. So the mark is one more name in the cell's past, which 0.7.0 carries along and ignores. A copied detach now stores a cell for each value, where it stored a link.
 
-An equal rerun is the very put that the sender removed, so it still goes, and is counted. One store would refuse it if it came later. Removals that 0.7.0 copied have no mark.
+An equal rerun is the very put that the sender removed, with a later time. That conflicts too, if the time is later than the one that the removal's side has. So does a row that a later copy sent as new, needlessly. Removals that 0.7.0 copied have no mark.
 
-**Test.** `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`, and the one after it. The equal rerun breaks the promise of a `Conflict`, so `test_a_copied_detach_conflicts_with_a_later_equal_rerun` is an expected failure.
+**Open.** A rerun leaves no later time if it was merged as unchanged before the copy came, or is older than the first pin's arrival. A merge keeps that time only if this log has a removal between the two writes. To keep it always would store a revision for every overlapping value. To refuse on any other time would make successive copies conflict with no work in the receiver.
+
+**Test.** `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`, and `test_a_copied_detach_conflicts_with_a_later_equal_rerun`. `test_and_with_a_rerun_that_was_merged_as_unchanged` is an expected failure.

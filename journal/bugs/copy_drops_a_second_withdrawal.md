@@ -6,6 +6,8 @@
 
 **Cause.** A copy asks only whether an id is withdrawn in the shared pin, and not by which withdrawals.
 
-**Fix.** None yet. One try removed the id again if its history in the pin had a removal that the shared pin lacked. The first merge then gave a `Conflict`, which is safe. It was not kept: it reads two histories for every id ever withdrawn, at every copy, and there was no time to test it on removals that come home. Asking only about the ids that commits since the shared pin removed is left to try.
+**Fix.** The sender lists the names of the pin's withdrawals, and of those in each shared pin whose twin knows the id. An id with a new one is withdrawn again. The receiver is asked the same of the copy's branch, so a rerun adds none. A first try read two histories for each withdrawn id, and was not kept.
 
-**Test.** `test_a_second_withdrawal_arrives_after_the_first_is_reverted`, an expected failure, and `scripts/copy_drops_a_second_withdrawal.py`.
+The second withdrawal finds no row, so a merge with a revert of the first is a `Conflict`, where one store takes the sample. To do the same would send the name of a row that the receiver may never have had.
+
+**Test.** `test_a_second_withdrawal_arrives_after_the_first_is_reverted` and the two after it, and `scripts/copy_drops_a_second_withdrawal.py`.

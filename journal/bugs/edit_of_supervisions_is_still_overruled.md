@@ -6,6 +6,6 @@
 
 **Cause.** `edited_alone` asks whether the column ever changed, and not which side changed last. `needed_for` reads no supervisions for `text` alone. `completed` takes every difference for a correction of the column.
 
-**Fix.** None yet.
+**Fix.** Exports, corrections and copies ask `client/reading/cuts.py`. The supervisions count if their words first came in a write that left the column as it was. To ask which side changed last would fail after a revert, whose row is not the one before. If each side has a word that the other's correction took, the row is left out and named.
 
-**Test.** `scripts/edit_of_supervisions_is_still_overruled.py`.
+**Test.** `test_an_edit_counts_after_other_corrections`, `test_an_edit_counts_for_the_text_alone` and `test_a_correction_of_the_speaker_keeps_an_edit`, in `tests/corpus/test_export_of_edited_supervisions.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `without_replaced` clears the alignment of every supervision once `text` follows an edit.
 
-**Fix.** None yet.
+**Fix.** An alignment goes only if its own supervision has lost a word, and it does not spell the new text.
 
-**Test.** `scripts/export_drops_alignments_of_unreplaced_text.py`.
+**Test.** `test_alignments_of_the_words_that_stand_are_kept`, in `tests/corpus/test_export_of_edited_supervisions.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `with_current_words` looks at earlier rows only where the two differ.
 
-**Fix.** None yet.
+**Fix.** It asks about every cut that has an alignment or a custom field, and a copy names the fields that went. **Cost:** an export or a copy of such cuts looks up each id once more.
 
-**Test.** `scripts/export_keeps_redacted_words_where_both_sides_agree.py`.
+**Test.** `test_a_redaction_of_both_leaves_no_word`, in `tests/corpus/test_export_of_edited_supervisions.py`.

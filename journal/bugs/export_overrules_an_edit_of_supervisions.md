@@ -6,6 +6,8 @@
 
 **Cause.** Any difference between the two was taken for a correction of the column.
 
-**Fix.** For rows where they differ, `PastRows` now gives the earlier supervisions too. A column that never changed, and that earlier supervisions agreed with, follows the edit. A column that was ever corrected still counts. The bug stays open in a copy, which has no earlier rows.
+**Fix.** For rows where they differ, `PastRows` gives the earlier supervisions too, which show [whose words count](edit_of_supervisions_is_still_overruled.md). A copy has no earlier rows, so the message of each of its writes gives the sender's verdict. A write is parted where the verdict changes from one row to the next. One list for the whole pin could not tell an edited row from a corrected one.
 
-**Test.** `tests/corpus/test_export_of_edited_supervisions.py`, with an expected failure for the copy.
+A row that 0.7.0 copied has no verdict, and its column counts, as it did in that release's own exports.
+
+**Test.** `tests/corpus/test_export_of_edited_supervisions.py`, each case in the store and in a copy.
