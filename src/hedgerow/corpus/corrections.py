@@ -150,7 +150,7 @@ def with_whole_supervisions(items: Iterable[Chunk | Problem], held: Held) -> Ite
         for row in (row for row, sample in enumerate(ids) if item.said[row] and sample in theirs):
             old = dict(stored[ids[row]])
             supervisions = old.pop("supervisions", None)
-            cut = settled.get(ids[row], Cut(old, supervisions, None))
+            cut = settled.get(ids[row], Cut(old, [], None))
             try:
                 if any(name not in one for name in cut.unclear for one in item.said[row]):
                     raise BadRow(cut.refusal())

@@ -70,9 +70,11 @@ class Held:
     def settled(self, rows: dict[str, Cells]) -> dict[str, cuts.Cut]:
         """Those of these stored rows that are cuts whose columns and supervisions have come to differ."""
         found = {
-            id: cuts.Cut({name: it for name, it in row.items() if isinstance(it, str | None)}, said, None)
+            id: cuts.Cut(
+                {k: it for k, it in row.items() if isinstance(it, str | None)}, row["supervisions"], None
+            )
             for id, row in rows.items()
-            if cuts.are_lhotses(said := row.get("supervisions"))
+            if cuts.are_lhotses(row.get("supervisions"))
         }
         found = {id: cut for id, cut in found.items() if cut.differs()}
         return cuts.settled(found, self._snapshot.session, self._snapshot.id) if found else {}
