@@ -46,7 +46,7 @@ class ListUnread(Request[None], frozen=True):
 
 
 class ListUnreadIds(Request[None], frozen=True):
-    """As `ListUnread`, for each "id" in the data. With no commit, it is for their rows on any branch."""
+    """As `ListUnread`, for the rows that each "id" in the data has or had. With no commit, those on any branch."""
 
     cost = Cost("lookup", DATA_BYTES)
     commit: str

@@ -98,7 +98,7 @@ def unabsorbed(session: Session, ref: str | None, with_absorbed: bool = False) -
 
 
 def unabsorbed_among(session: Session, ids: pa.ChunkedArray, commit: str = "") -> Iterator[list[Unread]]:
-    """The same for the rows with these ids, in a commit or else on any branch."""
+    """The same for the rows with these ids, in a commit and its past, or else on any branch."""
     asked = (pa.table({"id": ids[at : at + MAX_ROWS]}) for at in range(0, len(ids), MAX_ROWS))
     pages = filter(None, (session.exchange(ListUnreadIds(commit), each)[1] for each in asked))
     return (listed(batch["unread"]) for batch in _batches(pages))
@@ -106,8 +106,7 @@ def unabsorbed_among(session: Session, ids: pa.ChunkedArray, commit: str = "") -
 
 def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: pa.Table) -> set[str]:
     """After an import by link, store the clips whose rows had an older link that is dead. Returns their ids."""
-    replaces = bool(commit.added) and (request.replace or request.restore)
-    if not (commit.unchanged or replaces) or LINK not in rows.column_names:
+    if not (commit.unchanged or request.replace or request.restore) or LINK not in rows.column_names:
         return set()
     given, dead = {id: at for at, id in enumerate(rows["id"].to_pylist())}, set[str]()
 
@@ -116,7 +115,7 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
         is_elsewhere = new and new[payloads.KEY_BYTES :] != old.link[payloads.KEY_BYTES :]
         return bool(is_elsewhere) and old.link.startswith(payloads.key_of(rows["payload"][at].as_py()))
 
-    for batch in unabsorbed_among(session, rows["id"], commit.parents[0] if replaces else commit.id):
+    for batch in unabsorbed_among(session, rows["id"], commit.id):
         if older := list(filter(has_moved, batch)):
             dead.update(
                 it.id for it, data in zip(older, fetch(older), strict=True) if not isinstance(data, bytes)

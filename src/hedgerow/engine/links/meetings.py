@@ -71,6 +71,12 @@ async def meet_again(attempt: Attempt, target: Pointer, written: Sequence[int]) 
             await keep_bytes(attempt, claims, [Side(version, ours), Side(None, theirs)], None, every, every)
 
 
+async def rows_had(engine: Engine, version: Version, claims: Claims) -> I64:
+    """The addresses of the rows whose links a write of these ids meets."""
+    found = await lookup.find(version, await lookup.probe_live(engine, claims, version), len(claims.keys))
+    return distinct((await _rows_of(engine, claims, [Side(version, found)], np.arange(len(claims.keys))))[1])
+
+
 async def _rows_of(engine: Engine, claims: Claims, sides: Sequence[Side], met: I64) -> I64:
     """Indexes, above the addresses of the rows that the sides have there, and have removed or replaced."""
     found = [np.stack([met, side.found.rows[met]]) for side in sides]

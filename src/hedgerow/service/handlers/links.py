@@ -7,9 +7,8 @@ from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.collect import keys, linked, logparts
-from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.links import absorbed, places
+from hedgerow.engine.links import absorbed, meetings, places
 from hedgerow.engine.reading import reads
 from hedgerow.engine.writing import absorbing
 from hedgerow.errors import InvalidInput
@@ -61,10 +60,7 @@ async def list_unread(engine: Engine, request: links.ListUnread, data: pa.Table)
 async def list_unread_ids(engine: Engine, request: links.ListUnreadIds, data: pa.Table) -> pa.Table:
     claims = claim_ids(engine.store.secret, (await _whole(data, "id", pa.string())).unique())
     if request.commit:
-        version = await version_at(engine, request.commit)
-        rows = await lookup.find_rows(
-            version, await lookup.probe_live(engine, claims, version), len(claims.keys)
-        )
+        rows = await meetings.rows_had(engine, await version_at(engine, request.commit), claims)
     else:
         end, _ = await keys.load(engine.refs, records.LOG_END, 0)
         rows = (await engine.index.probe(claims, end)).spread().addresses if end else np.zeros(0, np.int64)
