@@ -180,7 +180,7 @@ def test_but_not_one_that_was_carried(two):
 
 
 @pytest.mark.parametrize("hidden_by", ["a removal", "new audio"])
-@pytest.mark.parametrize("steps", ["dhs", "hds", "hsds"])
+@pytest.mark.parametrize("steps", ["dhs", "hds", "hsds", "rdhs", "rhds", "rhsds"])
 def test_a_detached_value_does_not_return_with_its_row(two, hidden_by, steps):
     two.trunk.import_rows(row := {"id": ["a"], "payload": [b"1"]})
     two.trunk.attach("p", {"id": ["a"], "k": [1], "kept": [2]})
@@ -190,6 +190,8 @@ def test_a_detached_value_does_not_return_with_its_row(two, hidden_by, steps):
             two.send()
         elif step == "d":
             two.trunk.detach("p", ["k"])
+        elif step == "r":
+            two.trunk.attach("p", {"id": ["a"], "k": [3]}, replace=True)
         elif hidden_by == "a removal":
             two.trunk.remove(["a"])
         else:

@@ -13,7 +13,7 @@ from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import rulings, stored_cells
-from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer
+from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, are_equal
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
 from hedgerow.format.claims import I64, Claims, Mask, claim_ids
@@ -85,7 +85,13 @@ def are_names(table: pa.Table) -> bool:
 
 
 async def are_kept_out(
-    engine: Engine, version: Version, ids: pa.Array, named: pa.Table, producer: str, key: str
+    engine: Engine,
+    version: Version,
+    ids: pa.Array,
+    named: pa.Table,
+    producer: str,
+    key: str,
+    or_successor: bool,
 ) -> Mask:
     """For rows or values as `shown` names them: whether a removal in this version keeps each out."""
     claims, contents = claim_ids(engine.store.secret, ids), values.canonical(named["content"])
@@ -93,7 +99,7 @@ async def are_kept_out(
     if not producer:
         if len(at := np.flatnonzero(found.revisions)):
             steps = await dating.read_rows(engine, version, found.take(at), claims.take(at))
-            is_out[at] = await _ask(steps, contents.take(at))
+            is_out[at] = await _ask(steps, contents.take(at), or_successor)
         return is_out
     pairs = zip(
         await row_revisions.anchors_of(engine.segments, found), named["payload"].to_pylist(), strict=True
@@ -103,7 +109,7 @@ async def are_kept_out(
     async for group, revisions in value_revisions.read(engine.segments, [key], stored[at]):
         if len(which := np.flatnonzero(~revisions[key].is_plain)):
             [steps] = await value_revisions.steps(engine, key, revisions[key].take(which))
-            is_out[at[group[which]]] = await _ask(steps, contents.take(at[group[which]]))
+            is_out[at[group[which]]] = await _ask(steps, contents.take(at[group[which]]), or_successor)
     return is_out
 
 
@@ -115,9 +121,11 @@ async def _values(engine: Engine, version: Version, producer: str, key: str, anc
     return (await lookup.find_values(engine, version, producer, [key], anchors, with_removals=True))[key]
 
 
-async def _ask(cells: list[Step], contents: pa.Array) -> Mask:
+async def _ask(cells: list[Step], contents: pa.Array, or_successor: bool) -> Mask:
     def work(cell: Cell, offer: Cell, _: Namer) -> tuple[int, bytes]:
-        return bool(offer.content and cell.keeping_out(offer.content)), _NO_CELL
+        had = cell.puts.values() if or_successor and cell.content is None else ()
+        is_gone = any(are_equal(put.content, offer.content) for put in had)
+        return is_gone or bool(offer.content and cell.keeping_out(offer.content)), _NO_CELL
 
     at = np.arange(len(contents))
     offers = [Step(at, [Input("name", contents)], lambda _, __, name: Cell.first(name, 0))]

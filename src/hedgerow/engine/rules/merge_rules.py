@@ -18,7 +18,7 @@ union, needs no base, and ends the same in any order:
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
 | A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
-| A copied removal | has the name of its name in the past. It may be older than any put or rerun that it does not know. | 3 |
+| A copied removal | has the name of its name in the past. It may be older than any write that it does not know. | 3 |
 | A cell is withdrawn | if it has a withdrawal, and no content stands. | 2 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
 | A merge | is refused in the five cases of `_objection`, unless it prefers a side. | 3, 8 |

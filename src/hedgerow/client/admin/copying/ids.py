@@ -117,12 +117,15 @@ def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids
 
 
 def values_kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids) -> Iterator[tuple[str, pa.Table]]:
-    """The same for all the values of these ids, hidden ones too: a column, and each one's "id" and "payload"."""
+    """The same for all the values of these ids, hidden ones too: a column, and each one's "id" and "payload".
+
+    A value counts too if it was replaced, and what replaced it was detached.
+    """
     for part in ids.parts(_IDS_WITH_ALL_KEYS):
         named = pin.session.fetch(NameCells(pin.id, all_values=True), part)
         for column in named["column"].unique().to_pylist():
             asked = named.filter(pc.field("column") == column).drop_columns("column")
-            yield column, keeper.session.fetch(KeptOut(keeper.id, *_owner(column)), asked)
+            yield column, keeper.session.fetch(KeptOut(keeper.id, *_owner(column), True), asked)
 
 
 def payloads_of(snapshot: Snapshot, ids: Ids) -> Iterator[pa.Table]:
