@@ -6,6 +6,6 @@
 
 **Cause.** `_take_back` asks whether the sender keeps out the very content that the receiver hides. The detach took only its successor.
 
-**Fix.** None yet.
+**Fix.** A hidden value is also detached if the sender has had it, and now has no value in its place, as a shown one always was.
 
-**Test.** `scripts/copy_loses_the_detach_of_a_replaced_hidden_value.py`.
+**Test.** `test_a_detached_value_does_not_return_with_its_row`, with a replacement first.

@@ -6,6 +6,6 @@
 
 **Cause.** `links.mend` looks only at the rows that the import's commit or its parent shows.
 
-**Fix.** None yet.
+**Fix.** It asks for every row that the commit has or had for those ids. Those are the rows whose links a write of stored audio absorbs, and one function finds both.
 
-**Test.** `test_a_restore_by_link_mends_the_link_of_a_pin`, an expected failure, and `scripts/restore_by_link_leaves_a_pins_dead_link.py`.
+**Test.** `test_a_restore_by_link_mends_the_link_of_a_pin`, and `scripts/restore_by_link_leaves_a_pins_dead_link.py`.

@@ -126,3 +126,40 @@ def test_a_stopped_copy_makes_a_second_withdrawal_once(stores):
     lab.pin("main", "v3")
     copy_with_stops(lab, "v3", laptop)
     assert [each.added for each in laptop.log("v3") if len(each.parents) == 1] == [1, 0]
+
+
+@pytest.mark.parametrize("count", [1, 40])
+@pytest.mark.parametrize("is_replaced_first", [False, True])
+def test_so_does_a_second_detach_arrive(stores, count, is_replaced_first):
+    (lab, laptop), ids = stores, [f"s{number}" for number in range(count)]
+    (main := lab.branch("main")).import_rows({"id": ids})
+    main.attach("p", {"id": ids, "k": ids})
+    send(lab, "v1", laptop)
+    if is_replaced_first:
+        main.attach("p", {"id": ids, "k": ["other"] * count}, replace=True)
+    main.detach("p")
+    detach = laptop.create_branch("main", "v1").detach("p")
+    send(laptop, "back", lab)
+    lab.merge("back", "main")
+    laptop.revert(detach.id, "main")
+    main.import_rows({"id": ["c"]})
+    lab.pin("main", "v2")
+    copy_with_stops(lab, "v2", laptop)
+    assert laptop.merge("v2", "main").removed == count
+    assert [each.added for each in laptop.log("v2") if len(each.parents) == 1] == [1, 0]
+    send(laptop, "again", lab)
+    lab.merge("again", "main")
+    assert not lab.snapshot("main").keys()
+
+
+def test_a_detach_that_comes_home_is_not_made_again(stores):
+    lab, laptop = stores
+    lab.branch("main").attach("p", {"id": ["a"], "k": [1]})
+    send(lab, "v1", laptop)
+    detach = lab.branch("main").detach("p")
+    send(lab, "v2", laptop)
+    lab.revert(detach.id, "main")
+    laptop.create_branch("main", "v2").import_rows({"id": ["c"]})
+    send(laptop, "back", lab)
+    lab.merge("back", "main")
+    assert lab.snapshot("main").keys() == {"p/k": 1}

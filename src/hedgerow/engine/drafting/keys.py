@@ -72,7 +72,10 @@ class Offer(NamedTuple):
     """That of the rows, if not all show."""
     source: Source | None = None
     renews: Mapping[str, Mask] | None = None
-    """Where each key's offer takes the place of the value that stands, or gives an equal one its basis."""
+    """Where each key's offer takes the place of the value that stands, or gives an equal one its basis.
+
+    In a copied detach, where it is made again if no value stands.
+    """
 
 
 async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Policy) -> Mask:
@@ -265,7 +268,7 @@ class _Join:
         if self.offer.source:
             return await self._take_short_cuts_of_merge(self.offer.source)
         if policy == "undo" and self.draft.is_copied:  # A bare link could not say so.
-            return left & ours.present
+            return left & (ours.present | self.renews)
         if policy == "undo":
             self._take(left & ~theirs.present & ours.present, ours.links_of_writes(policy))
             return left & theirs.present

@@ -41,9 +41,16 @@ async def shown(
 
 
 async def all_values(
-    engine: Engine, version: Version, ids: pa.Array, only: Container[tuple[str, str]] | None = None
+    engine: Engine,
+    version: Version,
+    ids: pa.Array,
+    only: Container[tuple[str, str]] | None = None,
+    detaches: bool = False,
 ) -> pa.Table:
-    """Those of every key, or `only` of some producers' keys, for every payload that these ids have or had."""
+    """Those of every key, or `only` of some producers' keys, for every payload that these ids have or had.
+
+    With `detaches`, it names the removals in force where no value stands.
+    """
     found = await _find(engine, version, claim_ids(engine.store.secret, ids))
     had = await row_revisions.anchors_of(engine.segments, found)
     ids = ids.take(np.repeat(np.arange(len(ids)), list(map(len, had))))
@@ -53,9 +60,13 @@ async def all_values(
     for producer, held in version.keys_by_producer().items():
         if not (keys := [key for key in held if only is None or (producer, key) in only]):
             continue
-        for key, stored in (await lookup.find_values(engine, version, producer, keys, anchors)).items():
+        places = await lookup.find_values(engine, version, producer, keys, anchors, with_removals=detaches)
+        for key, stored in places.items():
             if len(at := np.flatnonzero(stored)):
-                contents = await value_revisions.names_at(engine.segments, key, stored[at])
+                if detaches:
+                    at, contents = await _detaches(engine, key, stored)
+                else:
+                    contents = await value_revisions.names_at(engine.segments, key, stored[at])
                 named = [
                     ids.take(at),
                     contents,
@@ -64,6 +75,23 @@ async def all_values(
                 ]
                 parts.append(pa.table(named, parts[0].schema))
     return pa.concat_tables(parts)
+
+
+async def _detaches(engine: Engine, key: str, stored: I64) -> tuple[I64, pa.Array]:
+    """Indexes into `stored`, each with the name of one."""
+
+    def work(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
+        return 0, stored_cells.encode(Cell({}, cell.in_force, frozenset()))
+
+    gone = np.flatnonzero((stored != 0) & ~await engine.segments.have_values(stored))
+    owners, names = list[int](), list[bytes]()
+    async for group, revisions in value_revisions.read(engine.segments, [key], stored[gone]):
+        [steps] = await value_revisions.steps(engine, key, revisions[key])
+        asked = work, steps, [], np.arange(len(group)), len(group)
+        _, cells = await offload(len(group) * rulings.WORK_BYTES, rulings.for_each, *asked)
+        at, found = stored_cells.names_of_removals(cells.tolist())
+        owners, names = owners + gone[group[at]].tolist(), names + found
+    return np.array(owners, np.int64), pa.array(names, pa.binary())
 
 
 async def may_be_kept_out(engine: Engine, version: Version, ids: pa.Array, producer: str, key: str) -> Mask:

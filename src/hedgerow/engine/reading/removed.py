@@ -9,13 +9,13 @@ from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import stored_cells
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_ids, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_ids, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
-from hedgerow.util.pace import pace
 
 PAGE_SEGMENTS = 256
 PAGE_ROWS = 1 << 15
+_NO_PAGE = pa.table({"id": pa.array([], pa.string()), "segment": np.zeros(0, np.int64)})
 
 
 async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
@@ -41,9 +41,8 @@ async def withdrawal_names(engine: Engine, versions: Sequence[Version], ids: pa.
         _, cells = await withdrawals.beyond(
             await withdrawals.read_rows(engine, version, found, claims), [], len(at)
         )
-        async for owner, cell in pace.each(zip(at.tolist(), cells.to_pylist(), strict=True)):
-            names += stored_cells.names_of_removals(cell)
-            owners += [owner] * (len(names) - len(owners))
+        which, own = stored_cells.names_of_removals(cells.to_pylist())
+        owners, names = owners + at[which].tolist(), names + own
     return pa.table({"id": ids.take(pa.array(owners, pa.int64())), "name": pa.array(names, pa.binary())})
 
 
@@ -69,7 +68,27 @@ async def page(engine: Engine, version: Version, after: int, with_shown: bool = 
         ids = await lookup.ids_at(engine, rows)
         if with_shown or len(ids := await among(engine, version, ids)):
             return pa.table({"id": ids, "segment": np.full(len(ids), revisions[-1] >> POSITION_BITS)})
-    return pa.table({"id": pa.array([], pa.string()), "segment": np.zeros(0, np.int64)})
+    return _NO_PAGE
+
+
+async def page_of_detached(engine: Engine, version: Version, other: Version, after: int) -> pa.Table:
+    """As `page`, for the ids whose values are absent by segments that another version does not hold."""
+    segments, numbers = engine.segments, (await version.beyond(other)).live()
+    kinds = await segments.kinds.get(numbers := np.sort(numbers[numbers > after]))
+    described = {kind: segments.kind(kind) for kind in distinct(kinds).tolist()}
+    wanted = [kind for kind, each in described.items() if each.is_removal and each.keys]
+    entries = await segments.entries(numbers[np.isin(kinds, wanted)][:PAGE_SEGMENTS].tolist())
+    rows, last = list[I64](), 0
+    for number, segment in sorted(entries.items()):
+        assert segment.producer
+        claimed = claimed_addresses(segment.producer, await segments.claims(segment))
+        rows, last = [*rows, claimed[await version.held(number, segment.size)]], number
+        if sum(map(len, rows)) >= PAGE_ROWS:
+            break
+    if not rows:
+        return _NO_PAGE
+    ids = await lookup.ids_at(engine, distinct(np.concatenate(rows)))
+    return pa.table({"id": ids, "segment": np.full(len(ids), last)})
 
 
 async def _revisions(engine: Engine, version: Version, after: int) -> AsyncIterator[I64]:

@@ -181,8 +181,8 @@ def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refu
         return (
             cell if cell.is_withdrawn() else _taken_back(ours, theirs.withdrawals() & ours.bare_withdrawals())
         )
-    if policy == "undo" and now.is_copied and ours.is_withdrawn():
-        return _without_copied_withdrawals(ours, now)
+    if policy == "undo" and now.is_copied and not ours.content:
+        return _without_copied_withdrawals(ours, now) if ours.withdrawals() else _removed_again(ours, now)
     if policy == "undo" and ours.content and theirs.is_withdrawn():
         policy = "withdraw"
     result = write(ours, theirs.content, policy, now)
@@ -204,6 +204,13 @@ def _without_copied_withdrawals(cell: Cell, now: Occasion) -> Cell:
             cell, now.name(name, [now.salt]), Removal(cell.removals[name].content, now.time), now
         )
     return _taken_back(cell, copied)
+
+
+def _removed_again(cell: Cell, now: Occasion) -> Cell:
+    """Its sender had a removal of its own, which must stay if this store undoes the one that it had."""
+    for content in dict.fromkeys(each.content for each in cell.in_force.values()):
+        cell = _with_removal(cell, now.name(content, [now.salt]), Removal(content, now.time), now)
+    return cell
 
 
 def _with_removal(

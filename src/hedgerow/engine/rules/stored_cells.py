@@ -61,8 +61,10 @@ def times_of_removals(cells: list[bytes]) -> set[int]:
     return {each.time for encoded in cells for each in _DECODER.decode(encoded)[1]}
 
 
-def names_of_removals(encoded: bytes) -> list[bytes]:
-    return [each.name for each in _DECODER.decode(encoded)[1]]
+def names_of_removals(cells: list[bytes]) -> tuple[I64, list[bytes]]:
+    """Each with the index of its cell."""
+    found = [(at, each.name) for at, encoded in enumerate(cells) for each in _DECODER.decode(encoded)[1]]
+    return np.array([at for at, _ in found], np.int64), [name for _, name in found]
 
 
 class Field(NamedTuple):

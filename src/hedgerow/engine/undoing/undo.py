@@ -73,7 +73,7 @@ async def detach(
 ) -> Commit:
     """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show.
 
-    With `payloads`, an id loses only those of the payload that has this name.
+    With `payloads`, an id loses only those of the payload that has this name. If copied, one that is gone is detached again.
     """
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
     draft.is_copied = is_copied
@@ -87,17 +87,20 @@ async def detach(
     else:
         addresses = await _anchors_with(draft, producer, wanted)
     draft.rests_on_all_values = not intake or names is None
-    are_whole = np.zeros(len(addresses), bool)
+    are_whole, is_repeated = np.zeros(len(addresses), bool), is_copied and bool(payloads)
 
     async def detach_from(start: int) -> None:
         where = addresses[start : start + MAX_ROWS]
-        ours = await lookup.find_values(engine, draft.target, producer, wanted, where)
+        ours = await lookup.find_values(
+            engine, draft.target, producer, wanted, where, with_removals=is_repeated
+        )
         offered = {key: stored != 0 for key, stored in ours.items()}
         nothing = dict.fromkeys(wanted, Revisions.first(pa.nulls(len(where)), present=False))
         are_whole[start : start + MAX_ROWS] = whole = np.logical_and.reduce(list(offered.values()))
         draft.rests_on_all_values |= not whole.all()
         sight = moves.sight(draft, where, await draft.target.holds(where), np.zeros(len(where), bool))
-        await keys.join(draft, keys.Offer(producer, where, nothing, offered, sight), ours, "undo")
+        offer = keys.Offer(producer, where, nothing, offered, sight, renews=offered if is_repeated else None)
+        await keys.join(draft, offer, ours, "undo")
 
     await map_limited(detach_from, range(0, len(addresses) if wanted else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
     for column in () if intake else (key_column(producer, key) for key in wanted):

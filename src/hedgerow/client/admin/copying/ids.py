@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from blake3 import blake3
+from msgspec.structs import replace
 
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.request import Request
@@ -77,30 +78,27 @@ def known(snapshot: Snapshot, ids: Ids) -> Ids:
 
 def removed(snapshot: Snapshot, or_revised: bool = False) -> Ids:
     """All that it has removed, be it by `remove` or by a revert."""
-    pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})
-    while page := snapshot.session.fetch(ListRemoved(snapshot.id, after, with_shown=or_revised), none):
-        pages.append(page)
-        after = page["segment"][0].as_py()
-    return Ids.of(pages)
+    return _paged(snapshot, ListRemoved(snapshot.id, with_shown=or_revised))
+
+
+def detached_since(snapshot: Snapshot, other: Snapshot) -> Ids:
+    """Those that may have a detach which another commit of its store lacks."""
+    return _paged(snapshot, ListRemoved(snapshot.id, detached_since=other.id))
+
+
+def detaches(snapshot: Snapshot, ids: Ids) -> pa.Table:
+    """For values that are gone: the "id", "payload" and "column", with each removal's name as the "content"."""
+    request = NameCells(snapshot.id, all_values=True, detaches=True)
+    return pa.concat_tables(prefetch(partial(snapshot.session.fetch, request), ids.parts(_IDS_WITH_ALL_KEYS)))
 
 
 def withdrawn(snapshot: Snapshot, ids: Ids, or_restored: bool = False) -> Ids:
     return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, with_shown=or_restored), ids))
 
 
-def withdrawn_anew(snapshot: Snapshot, ids: Ids, others: Iterable[tuple[Snapshot, Ids]]) -> Ids:
-    """Those with a withdrawal that none of some other commits of its store has. Each counts only for some ids."""
-
-    def names(commit: Snapshot, ids: Ids) -> pa.Table:
-        return pa.concat_tables(_answers(commit, ListRemoved(commit.id, withdrawn=True, named=True), ids))
-
-    if not ids:
-        return NONE
-    new = names(snapshot, ids)
-    for other, counted in others:
-        if asked := counted & Ids.of([new]):
-            new = new.join(names(other, asked), ["id", "name"], join_type="left anti", use_threads=False)
-    return Ids.of([new])
+def withdrawals(snapshot: Snapshot, ids: Ids) -> pa.Table:
+    """The "id" and "name" of each one that nobody has reverted."""
+    return pa.concat_tables(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, named=True), ids))
 
 
 def revised(snapshot: Snapshot, ids: Ids, column: str = "") -> Ids:
@@ -164,6 +162,14 @@ def with_one_payload(one: Snapshot, other: Snapshot, ids: Ids) -> Ids:
         return a.join(b, ["id", "payload"], join_type="left semi", use_threads=False)
 
     return Ids.of(prefetch(same, ids.parts()))
+
+
+def _paged(snapshot: Snapshot, request: ListRemoved) -> Ids:
+    pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})
+    while page := snapshot.session.fetch(replace(request, after=after), none):
+        pages.append(page)
+        after = page["segment"][0].as_py()
+    return Ids.of(pages)
 
 
 def _owner(column: str) -> tuple[str, str]:

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow.client.admin.copying import repeats
 from hedgerow.client.admin.copying.changes import Base
 from hedgerow.client.admin.copying.ids import (
     NONE,
@@ -25,7 +26,6 @@ from hedgerow.client.admin.copying.ids import (
     values_kept_out,
     with_one_payload,
     withdrawn,
-    withdrawn_anew,
 )
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import (
@@ -65,7 +65,7 @@ class LaterCopy:
             self._repeat(base.twin, "", base.replaced.get("", NONE))
         self._take_back(_union(base.changes.changed for base in self._bases))
         self._take_away(self._work)
-        self._withdraw_again()
+        self._undo_again()
         rows = _union(base.changes.written | base.dropped for base in self._bases)
         self._write_rows(rows, self._work)
         for base in self._bases:
@@ -149,13 +149,12 @@ class LaterCopy:
         writer.remove(reverted, withdraws=False)
         writer.free_row_columns()
 
-    def _withdraw_again(self) -> None:
-        """Each withdrawal travels, since the one that a twin has may be undone in that store."""
-        ids = self._withdrawn & _union(base.removed for base in self._bases)
-        had = [(base, known(base.twin, ids - base.dropped)) for base in self._bases]
-        new = withdrawn_anew(self._pin, ids, [(base.ours, each) for base, each in had])
-        sent = withdrawn_anew(self._work.head(), new, [(base.twin, each) for base, each in had])
-        self._work.remove(new - sent, withdraws=True)
+    def _undo_again(self) -> None:
+        pin, bases, head = self._pin, self._bases, self._work.head()
+        ids = self._withdrawn & _union(base.removed for base in bases)
+        self._work.remove(repeats.of_withdrawals(pin, bases, head, ids), withdraws=True)
+        for column, named in repeats.of_detaches(pin, bases, head):
+            self._work.detach_named(column, named)
 
     def _write_rows(self, ids: Ids, writer: Writer) -> bool:
         """Returns whether any differed."""
