@@ -1,6 +1,7 @@
 """Rows and values by the names of their contents. Those are the same in every store, and need no large payload."""
 
 from collections.abc import Container
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -87,8 +88,8 @@ async def _detaches(engine: Engine, key: str, stored: I64) -> tuple[I64, pa.Arra
     owners, names = list[int](), list[bytes]()
     async for group, revisions in value_revisions.read(engine.segments, [key], stored[gone]):
         [steps] = await value_revisions.steps(engine, key, revisions[key])
-        asked = work, steps, [], np.arange(len(group)), len(group)
-        _, cells = await offload(len(group) * rulings.WORK_BYTES, rulings.for_each, *asked)
+        ask = partial(rulings.for_each, work, steps, [], np.arange(len(group)), len(group))
+        _, cells = await offload(len(group) * rulings.WORK_BYTES, ask)
         at, found = stored_cells.names_of_removals(cells.tolist())
         owners, names = owners + gone[group[at]].tolist(), names + found
     return np.array(owners, np.int64), pa.array(names, pa.binary())
