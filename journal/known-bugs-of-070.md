@@ -31,7 +31,7 @@ Models that had written none of the code listed these, under the labels below. A
 | D1 | Old voters start a stale store | Fixed in part | Fixed once a later node is heard: `test_parted_journals.py`. The rest is [impossible](ancestry-of-journals.md#what-cannot-be-known): `test_founders_that_are_put_back_whole_and_hear_only_each_other_start_no_stale_journal`†. |
 | D2 | A backup misses the links of earlier commits | Fixed | `test_a_backup_counts_the_links_of_earlier_commits` |
 | D3 | `replace` and `retire` give up last copies | Fixed | `test_last_copies.py`, and on real nodes `test_held_moves.py` |
-| D4 | A copied removal takes equal work | Fixed in part | `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`. [Open](bugs/copied_removal_takes_a_later_restore.md) for an equal rerun: `test_a_copied_detach_conflicts_with_a_later_equal_rerun`† |
+| D4 | A copied removal takes equal work | Fixed in part | `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`. [Open](bugs/copied_removal_takes_a_later_restore.md) for a rerun that left no later time: `test_and_with_a_rerun_that_was_merged_as_unchanged`† |
 | D5 | A cluster misses a lost pin, branch or delete | Fixed | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`, and after a power cut `test_power_cuts.py`. It [costs a sync](marks-for-pins.md#in-a-cluster). |
 | D6 | Clones of a running machine share a mount | Not tried | It needs virtual machines. `storage.md` excluded it. |
 | D7 | 0.3.0 on another host deletes audio | Fixed in part | `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`. [Open](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md) until its mount shows that, and after a write by 0.4.0 to 0.7.0: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
@@ -57,7 +57,7 @@ Models that had written none of the code listed these, under the labels below. A
 | W14 | A rebuild skips a holder that is copying | Fixed | `test_rebuilding_copies.py` |
 | W15 | A detach on a subset keeps no other rows' values out | Allowed | `undoing.md`: it takes the values that the branch has. `test_a_detach_keeps_out_just_what_the_branch_had_until_it_is_reverted` |
 | W16 | A table changes the times of a clip of 0.6.0 | Open | `test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio`† |
-| W17 | An export overrules an edit of `supervisions` | Fixed in part | `test_an_edit_of_the_supervisions_alone_is_exported`. [Open](bugs/export_overrules_an_edit_of_supervisions.md) in a copy: `test_so_does_the_edit_in_a_copy`† |
+| W17 | An export overrules an edit of `supervisions` | Fixed | `test_an_edit_of_the_supervisions_alone_is_exported` |
 | W18 | Lightning obeys a stale `seek` | Fixed in part | `test_a_seek_that_is_left_from_the_last_epoch_is_refused`. The skipped `on_train_epoch_end`, and other versions of Lightning, were not tried. |
 | W19 | `unchanged` depends on the order of writes | Allowed | [Each count is true](leads-merges.md) by `concepts.md`: `test_counts_of_raced_merges.py`. |
 | W20 | DuckDB cuts nanoseconds | Fixed | `test_a_span_that_duckdb_would_cut_is_refused_to_it_but_not_to_arrow` |
@@ -168,8 +168,6 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | --- | --- |
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
 | A node whose folder is copied and later deleted needs a restart | None, since [that is all that a move does](moves-and-deletions.md) |
-| A copy drops a second withdrawal | `test_a_second_withdrawal_arrives_after_the_first_is_reverted`† |
-| A restore by link leaves a pin's dead link | `test_a_restore_by_link_mends_the_link_of_a_pin`† |
 | Founders with no name exchange their addresses | `test_founders_with_no_name_may_exchange_their_first_addresses`† |
 | A table's log may be neither listed nor read | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
 | A source changes with no sign | `test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio`† |
