@@ -6,6 +6,6 @@
 
 **Cause.** A write makes a removal take a later time only if the index shows that removal as its rival. The values of a corrected row lie at another address, so it does not. See [the design](../times-follow-landings.md).
 
-**Fix.** None yet.
+**Fix.** None. Every attach to an id that another branch has stored elsewhere would have to make removals take a later time, and overlapping imports make those common.
 
-**Test.** [`scripts/detach_that_lands_second_counts_as_first.py`](scripts/detach_that_lands_second_counts_as_first.py)
+**Test.** `test_a_removal_that_lands_after_a_write_suppresses_it`, an expected failure for a corrected row, and [`scripts/detach_that_lands_second_counts_as_first.py`](scripts/detach_that_lands_second_counts_as_first.py)

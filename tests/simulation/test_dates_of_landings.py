@@ -16,6 +16,7 @@ from hedgerow.format import records
 from hedgerow.service import messages
 
 X = pa.table({"id": ["x"]})
+UNSEEN = pytest.mark.xfail(strict=True, raises=AttributeError, reason="the write does not meet that removal")
 
 
 class Race:
@@ -79,7 +80,7 @@ def test_a_write_that_lands_after_a_removal_is_a_conflict(source, into, what, gu
 
 
 @pytest.mark.parametrize("guesses", [False, True])
-@pytest.mark.parametrize("what", ["row", "value"])
+@pytest.mark.parametrize("what", ["row", "value", pytest.param("value of a corrected row", marks=UNSEEN)])
 def test_a_removal_that_lands_after_a_write_suppresses_it(what, guesses):
     async def story(world):
         race = await Race.begin(world, what, guesses)

@@ -73,7 +73,7 @@ async def detach(
 ) -> Commit:
     """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show.
 
-    With `payloads`, an id loses only those of the payload that has this name. If copied, one that is gone is detached again.
+    With `payloads`, an id loses only those of the payload that has this name. A copy detaches absent ones again.
     """
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
     draft.is_copied = is_copied
