@@ -94,7 +94,7 @@ Models that had written none of the code listed these, under the labels below. A
 | N2, N5 to N10, N19 to N22, N24, U13 | Costs | Later | |
 | N3, N4 | What is older, and copied second, conflicts | [Impossible](what-a-late-copy-cannot-settle.md) | `test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone`†, `test_a_value_that_the_copied_pin_had_replaced_gives_way`† |
 | N11 | `copy` refuses a sound relay | Allowed | `copying.md`: it refuses where corrections may have been lost. |
-| N12 | A removal counts as earlier than a write just before it | Not tried | It is a race, known [by reading](times-follow-landings.md), and ends in a `Conflict`. |
+| N12 | A removal counts as earlier than a write just before it | Open | [A race](bugs/detach_that_lands_second_counts_as_first.md) that ends in a `Conflict`: `test_so_does_one_from_a_corrected_row`† |
 | N13, N14 | Some times are refused | Allowed | `python-api.md`: an answer about a time never changes. `test_a_reader_that_may_not_write_answers_only_behind_a_later_head_or_a_seal`, `test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other` |
 | N15 | Writes that share a slow disk look hung | Fixed | `test_nor_are_large_writes_that_share_a_slow_disk` |
 | N16 | Old undos refuse more | Allowed | `undoing.md` and the changelog list both, with a way out. |

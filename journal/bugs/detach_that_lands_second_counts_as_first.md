@@ -8,4 +8,4 @@
 
 **Fix.** None. Every attach to an id that another branch has stored elsewhere would have to make removals take a later time, and overlapping imports make those common.
 
-**Test.** `test_a_removal_that_lands_after_a_write_suppresses_it`, an expected failure for a corrected row, and [`scripts/detach_that_lands_second_counts_as_first.py`](scripts/detach_that_lands_second_counts_as_first.py)
+**Test.** `test_so_does_one_from_a_corrected_row`, an expected failure, and [`scripts/detach_that_lands_second_counts_as_first.py`](scripts/detach_that_lands_second_counts_as_first.py)

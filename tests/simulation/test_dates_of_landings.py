@@ -16,7 +16,6 @@ from hedgerow.format import records
 from hedgerow.service import messages
 
 X = pa.table({"id": ["x"]})
-UNSEEN = pytest.mark.xfail(strict=True, raises=AttributeError, reason="the write does not meet that removal")
 
 
 class Race:
@@ -80,7 +79,7 @@ def test_a_write_that_lands_after_a_removal_is_a_conflict(source, into, what, gu
 
 
 @pytest.mark.parametrize("guesses", [False, True])
-@pytest.mark.parametrize("what", ["row", "value", pytest.param("value of a corrected row", marks=UNSEEN)])
+@pytest.mark.parametrize("what", ["row", "value"])
 def test_a_removal_that_lands_after_a_write_suppresses_it(what, guesses):
     async def story(world):
         race = await Race.begin(world, what, guesses)
@@ -88,6 +87,11 @@ def test_a_removal_that_lands_after_a_write_suppresses_it(what, guesses):
         assert (await race.history.merge("job", "trunk")).suppressed == 1
 
     simulate(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="the write does not meet that removal")
+def test_so_does_one_from_a_corrected_row():
+    test_a_removal_that_lands_after_a_write_suppresses_it("value of a corrected row", False)
 
 
 def test_an_overtaken_write_stores_its_rows_once_and_survives_collections():
