@@ -47,7 +47,7 @@ Three guesses were wrong:
 - That a repeated batch can be known by the sum of the workers' counts. Only one worker has answered by then, and the next batch matched instead.
 - That a state from before an epoch's first batch is that epoch's. A lazy sampler still has the last one's end, so that pass may be begun twice.
 
-**What no count can show.** A wrapper that reads ahead and drops its rows' ids looks like a shuffle buffer. It was at first allowed a range of places, and is now refused. One that gives out as many rows as it reads, or reads as many for each batch, needs no ids. Such a steady one could still be holding rows at a step: it then repeats none, but a `seek` to all that it had read skips them.
+**What no count can show.** A wrapper that reads ahead and drops its rows' ids looks like a shuffle buffer. It was at first allowed a range of places, and is now refused. One that gives out as many rows as it reads needs no ids. One that reads as many for each batch was let through too, and [skipped rows](bugs/seek_skips_the_rows_in_a_steady_buffer.md).
 
 **Cost.** A plain loader of one dataset is not marked. Any other pays for a tally at each item, and one with a state for `state_dict` and a pickle at each step. A resume from a state makes one batch more.
 

@@ -403,27 +403,3 @@ def test_a_limited_epoch_ends_under_a_sampler_that_uses_its_state_late(pin, path
         5,
         limit_train_batches=5,
     )
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="by its counts it joins three items")
-def test_a_seek_past_the_rows_of_a_steady_buffer_without_ids_is_refused(pin, path):
-    def by_threes(items):
-        items = decoding(items)
-        while block := list(islice(items, 3)):
-            yield from block
-
-    def at(done):
-        return lambda *_: DataLoader(Through(by_threes, moved(pin, 0, done, batch_size=1)), 2)
-
-    assert_refused(at(0), at(6), path, 2, "held rows back")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no mark of the last batch")
-def test_a_wrong_seek_is_refused_with_a_checkpoint_of_0_7(pin, path):
-    def at(done):
-        return lambda *_: DataLoader(Through(iter, moved(pin, 0, done, batch_size=2)), None)
-
-    fit(at(0), path, 3)
-    torch.save(as_of_0_7(path)[0], path)
-    with pytest.raises(hedgerow.InvalidInput):
-        fit(at(4), path)

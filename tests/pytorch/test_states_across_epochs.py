@@ -145,10 +145,55 @@ def test_nor_does_one_that_is_resumed_by_seek(pin, path):
     assert_resumes(make, path, 7)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old pass cannot be replayed by another loader"
-)
 def test_a_state_that_spans_epochs_outlives_a_change_of_workers(pin, path):
     fit(lambda *_: Spanning(pin), path, "end")
     (loader := Spanning(pin)).num_workers = 2
     assert fit(lambda *_: loader, path)[0] == (1, [4])
+
+
+class Wider(Spanning):
+    """It takes no state of another size, as torchdata's takes none of other workers."""
+
+    def __init__(self, pin, size=1):
+        super().__init__(pin)
+        self.batch_size = size
+
+    def load_state_dict(self, state):
+        assert self.batch_size == 1
+        super().load_state_dict(state)
+
+
+@pytest.mark.parametrize(("size", "rank"), [(2, (0, 1)), (1, (0, 2))])
+def test_one_that_does_not_fit_is_refused_until_it_is_dropped(pin, path, size, rank):
+    fit(lambda *_: Wider(pin), path, "end")
+    with pytest.raises(hedgerow.InvalidInput, match="does not fit"):
+        fit(lambda *_: Wider(pin, size), path, rank=rank)
+    (checkpoint := torch.load(path))["hedgerow"]["states"] = None
+    torch.save(checkpoint, path)
+    assert fit(lambda *_: Wider(pin, size), path, rank=rank)[0] == (1, [1])
+
+
+@pytest.mark.parametrize("rank", [(0, 1), (0, 2)])
+def test_a_loader_that_keeps_nothing_between_passes_may_change(pin, path, rank):
+    class Again(Wider, Restarting):
+        pass
+
+    fit(lambda *_: Again(pin), path, "end")
+    assert fit(lambda *_: Again(pin, 2), path, rank=rank) == [(1, [1]), (1, [2]), (1, [3])]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two first batches show nothing of it")
+def test_one_that_moves_only_as_a_pass_ends_is_not_lost_on_other_ranks(pin, path):
+    class Windows(Restarting):
+        first = 0
+
+        def __iter__(self):
+            yield from super().__iter__()
+            self.first = self.at
+
+        def row(self):
+            return self.first + self.given
+
+    fit(lambda *_: Windows(pin), path, "end")
+    with pytest.raises(hedgerow.InvalidInput):
+        fit(lambda *_: Windows(pin), path, rank=(0, 2))

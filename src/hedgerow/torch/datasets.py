@@ -106,6 +106,9 @@ class IterableDataset(_Filtered, Resumable):
         """The items of this rank in a whole epoch."""
         return self._length(self._items(self._divide(self._caller())[2]))
 
+    def _is_batched(self) -> bool:
+        return bool(self._batch_size)
+
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         rank, ranks, rows = self._divide(caller)
         workers, size = len(rows), self._batch_size or 1

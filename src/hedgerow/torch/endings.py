@@ -5,22 +5,24 @@ what the loaders do with it can tell. See `journal/a-loader-proves-its-place.md`
 """
 
 import math
+from itertools import pairwise
 
 from hedgerow.torch.feeds import is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.replays import Replay
 from hedgerow.torch.states import Frozen
 
+_TRIAL_PASSES = 4
+
 
 def end_pass(replay: Replay, final: Frozen | None) -> bool:
     """Whether that could be done. `final` has the loaders' states at the epoch's end."""
-    entry = replay.entry
-    if final and final.equals(entry.early) and final.equals(entry.states):  # No batch changes it.
+    if _is_still(replay, final):
         replay.begin()  # Lightning asks a pass for its length, even if it begins no other.
         replay.load(final)
     elif replay.run():
         if length_of(replay.loader) is None:  # Lightning had read it to its end.
-            replay.drain(entry.steps)
+            replay.drain(replay.entry.steps)
     elif not final:
         return False
     elif _is_cut(replay):
@@ -28,6 +30,39 @@ def end_pass(replay: Replay, final: Frozen | None) -> bool:
     else:
         _end_whole(replay, final)
     return True
+
+
+def end_other_pass(replay: Replay, final: Frozen | None, fits: bool) -> bool:
+    """The same for loaders that have changed. They start afresh if they keep nothing from pass to pass.
+
+    Any other needs its state, which `fits` only on the same ranks and datasets, and if it gives the last batch again.
+    """
+    if fits and _is_still(replay, final):
+        return end_pass(replay, final)
+    if not _keeps_something(replay):
+        return True
+    try:
+        return fits and end_pass(replay, None)
+    except Exception:  # It is that of other workers, as torchdata asserts.
+        return False
+
+
+def _keeps_something(replay: Replay) -> bool:
+    """Whether pass after pass begins further on, or on other rows that no sampler chose. Chance seldom does that."""
+    firsts = (replay.first() for _ in range(_TRIAL_PASSES))
+    return all(one and other and _goes_on(one, other) for one, other in pairwise(firsts))
+
+
+def _goes_on(one: Mark, other: Mark) -> bool:
+    if one.places and other.places:
+        then, now = (max(place.stream.epoch for place in each.places) for each in (one, other))
+        return (now, _reach(other)) > (then, _reach(one))
+    return one.rows != other.rows and one.sampled == other.sampled
+
+
+def _is_still(replay: Replay, final: Frozen | None) -> bool:
+    """Whether no batch changes the state, so that it holds no place in a pass."""
+    return final is not None and final.equals(replay.entry.early) and final.equals(replay.entry.states)
 
 
 def _is_cut(replay: Replay) -> bool:
@@ -66,16 +101,12 @@ def _end_cut(replay: Replay, final: Frozen) -> bool:
 
 def _reach(mark: Mark | None) -> int:
     """How far the streams have been read."""
-    return sum(place.done(sum(place.items)) for place in mark.places) if mark else 0
+    return sum(done for *_, done in mark.streams()) if mark else 0
 
 
 def _is_like(one: Mark, other: Mark | None) -> bool:
-    def reads(mark: Mark) -> object:
-        return (
-            mark.rows,
-            mark.shows,
-            _reach(mark),
-            [(place.stream.identity, place.stream.epoch) for place in mark.places],
-        )
-
-    return other is not None and reads(one) == reads(other)
+    return other is not None and (one.rows, one.shows, one.streams()) == (
+        other.rows,
+        other.shows,
+        other.streams(),
+    )

@@ -9,7 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from inspect import signature
 from types import FunctionType, ModuleType
 from typing import Any
@@ -44,6 +44,10 @@ class Ours:
     def _next_start(self) -> int | None:
         """An indexed dataset has none."""
         return None
+
+    def _rewound(self, start: int) -> AbstractContextManager[None]:
+        """Meanwhile, a `seek` into an epoch leads to this `start` of it."""
+        return nullcontext()
 
 
 class Feed:
@@ -128,6 +132,17 @@ class Feed:
         """The name and next start of each dataset that the loader holds, read or not, in the loader's own order."""
         found = {path: each for path, each in self._paths() if issubclass(type(each), Ours)}
         return [(found[path]._name(), found[path]._next_start()) for path in sorted(found)]
+
+    def holds_a_pass(self) -> bool:
+        """Whether the loader may have an iterator that cannot begin again."""
+        return any(issubclass(type(each), Iterator) for each in self._held())
+
+    def rewound(self, start: int) -> ExitStack:
+        stack = ExitStack()
+        for _, each in list(self._paths()):
+            if issubclass(type(each), Ours):
+                stack.enter_context(each._rewound(start))
+        return stack
 
     def note(self, dataset: Ours, began: Pass) -> None:
         if self._noted_for is not self._fetcher:

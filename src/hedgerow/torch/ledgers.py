@@ -16,14 +16,16 @@ from typing import Any, Literal, NamedTuple
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
 from hedgerow.torch.callers import caller
-from hedgerow.torch.endings import end_pass
+from hedgerow.torch.endings import end_other_pass, end_pass
 from hedgerow.torch.feeds import Feed, is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
-from hedgerow.torch.positions import Position, checksum
+from hedgerow.torch.positions import Pass, Position, checksum
 from hedgerow.torch.replays import Entry, Replay
 from hedgerow.torch.states import Frozen, Generators, Shuffle, shuffles_of
 from hedgerow.torch.tallies import Tally
 from hedgerow.torch.witnesses import Witness, checksums, parts_of
+
+_TRIAL_STEPS = 32
 
 
 class _Preparation(NamedTuple):
@@ -64,8 +66,9 @@ class Ledger:
         self._has_begun = False
         self._is_over = False
         """Whether the present pass is that of an epoch which has ended."""
-        self._layout = self._saved_layout = 0
-        """Checksums of what a state is only good for."""
+        self._layout = self._saved_layout = 0, 0, 0
+        """Checksums of what a state is good for: the kinds of loaders, their ranks and datasets, and their shapes."""
+        self._saved_names: set[int] = set()
         self._last_batch: list[object] = []
         self._again: Mark | None = None
         self._witness = Witness()
@@ -77,6 +80,12 @@ class Ledger:
         """Whether a pass that begins now resumes an epoch."""
         self.first_pass: Literal["spent", "new"] | None = None
         """In a resume between two epochs, which of them Lightning begins a pass for."""
+        self.has_own_states = False
+        """Whether the checkpoint is of as many ranks, and has each one's part."""
+        self._is_left_to_lightning = False
+        """Whether Lightning would restore the first rank's states, as it does from an epoch's last step."""
+        self.unmarked: tuple[Pass, int] | None = None
+        """For a checkpoint of 0.7.0, where a pass began, and the steps that it took from there."""
         self.is_carried_over = False
         """Whether the loaders were taken through the end of the checkpoint's epoch."""
         self.was_cut = False
@@ -125,12 +134,14 @@ class Ledger:
             "holds_batches": first > fewest,
         }
 
-    def load(self, saved: dict[str, Any]) -> None:
+    def load(self, saved: dict[str, Any], rank: int | None) -> None:
+        """`rank` is this one's, if that is another's part."""
+        mark = Mark.saved(saved["mark"])
         states, early, self._final = (
             Frozen(saved[name]) if saved[name] else None for name in ("states", "early", "final")
         )
         self._trained = Entry(
-            Mark.saved(saved["mark"]),
+            mark if rank is None else mark.on_rank(rank),
             states,
             saved["shuffles"],
             saved["contents"].copy,
@@ -141,7 +152,8 @@ class Ledger:
             saved["seeds"],
             saved["drawn"],
         )
-        self._has_ended, self._saved_layout = saved["has_ended"], saved["layout"]
+        self._has_ended, self._saved_layout = saved["has_ended"], tuple(saved["layout"])
+        self._saved_names = set(saved["datasets"])
 
     def start(self) -> None:
         self._steps = self._feed.all_steps()
@@ -182,19 +194,20 @@ class Ledger:
     def _prepare(self) -> None:
         self._watch(self._loop._combined_loader)
         self.parts = self._feed.parts()
+        loaders = list(filter(_has_a_state, self._watched.flattened))
         shapes = [
-            (
-                type(each).__name__,
-                length_of(each),
-                getattr(each, "num_workers", 0),
-                getattr(each, "batch_size", 0),
-            )
-            for each in self._watched.flattened
-            if _has_a_state(each)
+            (length_of(it), getattr(it, "num_workers", 0), getattr(it, "batch_size", 0)) for it in loaders
         ]
-        self._layout = checksum(caller().ranks, [name for name, _ in self.parts], shapes)
+        self._layout = (
+            checksum([type(each).__name__ for each in loaders]),
+            checksum(caller().ranks, [name for name, _ in self.parts]),
+            checksum(shapes),
+        )
         if self.sampler_epoch and self._is_ours():
             self._tell_samplers(self.sampler_epoch)
+        self._is_left_to_lightning = bool(
+            self._loop.restarting and self._loop._combined_loader_states_to_load
+        )
         if self._goes_back() or self._carries_over():
             self._loop._combined_loader_states_to_load, self.was_cut = [], False
         type(self._loop)._load_combined_loader_states(self._loop)
@@ -255,12 +268,20 @@ class Ledger:
     def _carries_over(self) -> bool:
         """Whether these are the loaders of the epoch that has ended, and may keep something of it."""
         loaders = self._watched.flattened
-        if self._has_begun or not (
-            self.first_pass and self._can_replay() and self._layout == self._saved_layout
-        ):
+        if self._has_begun or not (self.first_pass and self._can_replay()):
             return False
+        if not self._is_unchanged():
+            is_akin = self._layout[0] == self._saved_layout[0] and not self._saved_names.isdisjoint(
+                dict(self.parts)
+            )
+            return is_akin and not (
+                self._is_reloaded() or self._is_left_to_lightning or all(map(_only_counts, loaders))
+            )
         # torchdata would read the whole epoch of a stream with no state again, for nothing.
         return not all(_only_counts(each) and is_stream(each.dataset) for each in loaders)
+
+    def _is_unchanged(self) -> bool:
+        return self.has_own_states and self._layout == self._saved_layout
 
     def _is_reloaded(self) -> bool:
         every = self._feed.trainer.reload_dataloaders_every_n_epochs
@@ -289,6 +310,8 @@ class Ledger:
             if not self._again:
                 raise InvalidInput(resumes.NOT_REPEATED)
             return
+        if self.unmarked and self.is_inside:
+            self._make_mark(replay, *self.unmarked)
         if self._carries_over():
             self._carry_over(replay)
             self._is_over = self.first_pass == "spent" or self._is_reloaded()
@@ -303,12 +326,33 @@ class Ledger:
         elif not self._is_over:
             begin_anew()
 
+    def _make_mark(self, replay: Replay, began: Pass, steps: int) -> None:
+        """Read the epoch again, if the program's `seek` is known, and the loader reads alike each time."""
+        self.unmarked, feed = None, self._feed
+        seeks = [start for _, start in self.parts if start is not None]
+        is_known = any(seeks) and not (
+            began.start and len(seeks) > 1
+        )  # It says where only one dataset began.
+        if not is_known or feed.holds_a_pass() or feed.takes_an_iterator():
+            return
+        with feed.rewound(began.start):
+            one, other = (replay.read(min(steps, _TRIAL_STEPS)) for _ in range(2))
+            is_as_then = all(it.ranks == began.ranks and it.start in (0, began.start) for it in feed.passes())
+            if one and other and one.streams() == other.streams() and is_as_then:
+                mark = replay.read(steps) if steps > _TRIAL_STEPS else one
+                self._trained = Entry(Mark.saved(mark.plain())) if mark else self._trained
+        feed.end_epoch()
+
     def _carry_over(self, replay: Replay) -> None:
         """End the old pass as the checkpoint's run did. Only the loaders know what of it lasts into the next."""
         position = self._feed.position
         self._feed.position = Position(replay.entry.epoch, time.monotonic_ns(), True)
         self._tell_samplers(self.sampler_epoch - (self.first_pass == "new"))
-        if not (end_pass(replay, self._final) or self._is_reloaded()):
+        if not self._is_unchanged():
+            fits = self.has_own_states and self._layout[1] == self._saved_layout[1]
+            if not end_other_pass(replay, self._final, fits):
+                raise InvalidInput(resumes.STATE_DOES_NOT_FIT)
+        elif not (end_pass(replay, self._final) or self._is_reloaded()):
             raise InvalidInput(resumes.NOT_CARRIED_OVER)
         outdated = time.monotonic_ns()
         self._tell_samplers(self.sampler_epoch)

@@ -39,8 +39,8 @@ class _Fit:
         self.latest: Epoch | None = None
         self.feed = Feed(trainer, Position(0, _NEVER))
         self.ledger = Ledger(self.feed)
-        self._mark: Mark | None = None
-        """The checkpoint's, on the rank that it is from."""
+        self._marks: list[Mark] = []
+        """The checkpoint's for this rank. On another number of ranks, each is held to those of all."""
         self._is_own = True
         """Whether what the checkpoint says is of this rank."""
         self._entered = math.inf
@@ -90,15 +90,23 @@ class _Fit:
         if saved:
             self.latest, self.feed.has_read = Epoch.saved(saved), True
             if "mark" in saved and saved["mark"]["number"] and not self.latest.began.is_direct:
-                self.ledger.load(saved)
-                self._mark = self.ledger.mark if self._is_own else None
-                is_whole = has_these_ranks and (self.trainer.world_size == 1 or bool(first["others"]))
-                if step and not is_whole and (has_these_ranks or saved["states"]):
+                self.ledger.load(saved, None if self._is_own else self.trainer.global_rank)
+                self._marks = [self.ledger.mark]
+                if not has_these_ranks:
+                    self._marks += (
+                        [Mark.saved(each["mark"]) for each in first["others"].values()] if step else []
+                    )
+                has_all = first["world_size"] == 1 or bool(first["others"])
+                is_whole = self.ledger.has_own_states = has_these_ranks and has_all
+                if step and not is_whole and (not has_all or saved["states"]):
                     raise InvalidInput(resumes.NOT_ALL_RANKS)
                 if step and saved["holds_batches"]:
                     raise InvalidInput(resumes.HOLDS_BATCHES)
-                if is_whole and not step:
+                if not step and first["states"]:
                     self.ledger.first_pass = "spent" if is_spent else "new"
+            elif "mark" not in saved and step and not (self._is_restored or self.latest.began.is_direct):
+                began = self.latest.began
+                self.ledger.unmarked = began, step - (self.latest.step if began.start else 0)
             epoch = self.latest.began.epoch
             if not (step or is_spent):
                 epoch = saved["next_epoch"] or epoch + (steps["processed"] > 0)
@@ -192,9 +200,12 @@ class _Fit:
                     self._require_continued([began])
 
     def _require_continued(self, passes: list[Pass]) -> None:
-        if self._mark:
-            for began in passes:
-                resumes.require_continued(self._mark, began, self.feed.length())
+        for began in passes:
+            for mark in self._marks_for(began):
+                resumes.require_continued(mark, began, self.feed.length())
+
+    def _marks_for(self, began: Pass) -> list[Mark]:
+        return self._marks if self.ledger.has_own_states else [it.on_rank(began.rank) for it in self._marks]
 
     def _first_step(self, step: int) -> None:
         self._enter()
@@ -230,13 +241,15 @@ class _Fit:
             if before and is_known and began.start and began.epoch > before.began.epoch:
                 raise resumes.stale_seek(began, "some")
             for each in () if self.ledger.is_carried_over else passes:
-                if each.start and self._mark and not self._mark.is_continued_by(each, self.feed.length()):
+                marks = self._marks_for(each) if self._is_own else []
+                if each.start and not all(it.is_continued_by(each, self.feed.length()) for it in marks):
                     raise resumes.stale_seek(each, "some")
             return
-        if before and not self._is_own:
-            before = before._replace(
-                datasets={}, parts=[]
-            )  # They are the first rank's, and this one may have others.
+        if before and not (self._is_own or self._marks):
+            # They are the first rank's, and this one may have others.
+            before = before._replace(datasets={}, parts=[])
+        if before and not before.began.identity and not (before.began.is_direct or self._is_restored):
+            before = self._with_a_mark(before, now, passes)
         if before:
             resumes.require_same(before, now, self._is_own)
         if self.ledger.is_replayed:
@@ -248,10 +261,10 @@ class _Fit:
                 raise InvalidInput(resumes.READ_AHEAD)
             return
         resumes.require_place(before, now, passes, self._step)
-        if before and self._mark:
-            resumes.require_unmoved(before, now, self._mark)
+        if before and self._marks:
+            resumes.require_unmoved(before, now, self._marks[0])
             self._require_continued(passes)
-            if (first := self.ledger.next_mark) and self._mark.is_begun_again_by(first):
+            if (first := self.ledger.next_mark) and self._marks[0].is_begun_again_by(first):
                 raise InvalidInput(resumes.WALKS_AGAIN)
         if (
             self.ledger.is_empty
@@ -261,6 +274,18 @@ class _Fit:
             raise InvalidInput(resumes.NOTHING_LEFT)
         named = before.datasets if before else {}
         self._awaited = {each: named[each] for each in named.keys() - now.datasets.keys()}
+
+    def _with_a_mark(self, before: Epoch, now: Epoch, passes: list[Pass]) -> Epoch:
+        """What a checkpoint of 0.7.0 would have said, if the ledger has read its steps again."""
+        if not (mark := self.ledger.mark).number:
+            if before.began.ranks != now.began.ranks and math.isinf(now.steps) and now.began.start:
+                resumes.require_counted(before, passes, self._step)
+            return before
+        self._marks, self.ledger.has_own_states = [mark], True
+        return before._replace(
+            datasets={name: epoch for name, epoch, _ in mark.streams()},
+            parts=[(name, start and 0) for name, start in now.parts],
+        )
 
     def end_epoch(self) -> None:
         if self._is_loaded and not (self._stepped_at or self._step or self._is_spent):

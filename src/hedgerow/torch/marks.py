@@ -26,15 +26,12 @@ class Place(NamedTuple):
     """Whether it was last read in an earlier epoch of the trainer's."""
     shown: tuple[int, int] | None = None
     """Its bounds, if the batches' rows show them."""
-    taken: int | None = None
-    """The fewest items that a worker read for one of its later batches."""
     is_clear: bool = False
     """Whether the batches have had as many rows as were read."""
 
     def may_hold(self) -> bool:
-        """Whether a wrapper took more for its first batch than for a later one, and nothing shows what became of it."""
-        is_steady = self.lead + self.stream.batch_size <= (self.taken or 0)
-        return bool(self.lead) and not (self.shown or self.is_clear or is_steady)
+        """Whether nothing shows what became of the rows. One that joins or drops some counts as a buffer would."""
+        return not (self.shown or self.is_clear or (self.is_old and not self.lead))
 
     def bounds(self) -> tuple[int, int]:
         """How many items a resume must skip to repeat none, and may skip to lose none."""
@@ -43,9 +40,6 @@ class Place(NamedTuple):
         workers, each = len(self.items), list(enumerate(self.items))
         least = max((count - 1) * workers + worker + 1 for worker, count in each)
         return max(least, 0), min(count * workers + worker for worker, count in each)
-
-    def fewest(self, taken: int) -> int:
-        return taken if self.taken is None else min(taken, self.taken)
 
     def done(self, items: int) -> int:
         return self.stream.start + items * self.stream.unit
@@ -83,6 +77,9 @@ class Mark(NamedTuple):
     def plain(self) -> dict[str, Any]:
         return self._asdict() | {"places": [(tuple(stream), *rest) for stream, *rest in self.places]}
 
+    def on_rank(self, rank: int) -> "Mark":
+        return self._replace(places=[it._replace(stream=it.stream._replace(rank=rank)) for it in self.places])
+
     def aged(self) -> "Mark":
         return Mark(self.number, [place._replace(is_old=True) for place in self.places], {}, {}, {})
 
@@ -99,9 +96,13 @@ class Mark(NamedTuple):
         return Mark(self.number + 1, self._places_after(tally), rows, sampled, walks, is_first)
 
     def witnessed(self, witness: Witness, tally: Tally, batch: Any) -> "Mark":
-        shown, is_clear = witness.follow(tally, batch), witness.balances(tally, batch[0])
+        shown = witness.follow(tally, batch)
+        witness.balance.follow(tally, batch[0])
         places = [
-            each._replace(shown=shown if each.stream == witness.stream else None, is_clear=is_clear)
+            each._replace(
+                shown=shown if each.stream == witness.stream else None,
+                is_clear=witness.balance.is_clear(each.stream, each.lead),
+            )
             if not each.is_old
             else each
             for each in self.places
@@ -110,19 +111,13 @@ class Mark(NamedTuple):
 
     def _places_after(self, tally: Tally) -> list[Place]:
         known, moved = {place.stream: place for place in self.places}, dict[Stream, Place]()
-        for (stream, worker), count in tally.items.items():
+        for (stream, worker), (count, _) in tally.given.items():
             place = (
                 moved.get(stream) or known.get(stream) or Place(stream, [0] * stream.workers, 0, self.number)
             )
             lead = _ANY if tally.is_aside else 0 if stream in known else count - stream.batch_size
             items = [count if at == worker else each for at, each in enumerate(place.items)]
-            moved[stream] = Place(
-                stream,
-                items,
-                max(lead, place.lead),
-                place.since,
-                taken=place.fewest(count - place.items[worker]) if place.items[worker] else place.taken,
-            )
+            moved[stream] = Place(stream, items, max(lead, place.lead), place.since)
         latest = {stream[:3]: place for stream, place in moved.items()}
         datasets = {stream[:2] for stream in moved}
 
@@ -131,7 +126,7 @@ class Mark(NamedTuple):
             return place.stream[:2] in datasets if is_earlier else place.stream[:3] in latest
 
         return [
-            *(place._replace(taken=0) for place in self.places if not is_replaced(place)),
+            *(place for place in self.places if not is_replaced(place)),
             *latest.values(),
         ][-_MOST_PLACES:]
 
@@ -146,6 +141,10 @@ class Mark(NamedTuple):
 
     def has_the_indexes_of(self, again: "Mark") -> bool:
         return any(indexes and indexes in again.sampled.values() for indexes in self.sampled.values())
+
+    def streams(self) -> list[tuple[int, int, int]]:
+        """The identity and epoch of each, and how far it has been read."""
+        return sorted((it.stream.identity, it.stream.epoch, it.done(sum(it.items))) for it in self.places)
 
     def is_begun_again_by(self, later: "Mark") -> bool:
         """Whether a wrapper walks through an indexed dataset by itself, and is back at the start."""
@@ -175,11 +174,7 @@ class Mark(NamedTuple):
         """With this process's streams. They may have been read from their start, so their first batch shows no lead."""
         leads = {place.stream[:2]: place.lead for place in self.places}
         read = {place.stream[:2] for place in again.places}
-        taken = {place.stream[:2]: place.taken for place in self.places}
-        places = [
-            each._replace(lead=leads.get(each.stream[:2], each.lead), taken=taken.get(each.stream[:2]))
-            for each in again.places
-        ]
+        places = [each._replace(lead=leads.get(each.stream[:2], each.lead)) for each in again.places]
         return self._replace(places=[each for each in self.places if each.stream[:2] not in read] + places)
 
     def is_continued_by(self, began: Pass, length: int | None) -> bool:

@@ -4,6 +4,7 @@ import itertools
 import zlib
 from abc import abstractmethod
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import torch.utils.data
@@ -17,7 +18,7 @@ from hedgerow.torch.feeds import feeds
 from hedgerow.torch.lines import Brief
 from hedgerow.torch.positions import Pass, Position, checksum
 from hedgerow.torch.tallies import Shown, Stream
-from hedgerow.torch.witnesses import shown_by
+from hedgerow.torch.witnesses import rows_in, shown_by
 from hedgerow.torch.workers import Briefed, tally
 
 _serials = itertools.count(1)
@@ -92,7 +93,7 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
                 )
             items = self._read(found, worker := info.id if info else 0, epoch, start)
             return StaysFailed(
-                _counted(items, stream, worker, not self._transform)
+                _counted(items, stream, worker, not self._transform, self._is_batched())
                 if position and not position.is_direct
                 else items
             )
@@ -118,8 +119,24 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
     def _name(self) -> int:
         return checksum(zlib.crc32(repr(self._sequence()).encode()), self._identity())
 
+    def _is_batched(self) -> bool:
+        return True
+
     def _next_start(self) -> int:
         return self._cursor.point.start
+
+    @contextmanager
+    def _rewound(self, start: int) -> Iterator[None]:
+        cursor = self._cursor
+        point, layout = cursor.point, cursor.layout
+        if point.start:
+            cursor.move(point.epoch, start)
+        try:
+            yield
+        finally:
+            if point.start:
+                cursor.move(point.epoch, point.start)
+                cursor.layout = layout
 
     @abstractmethod
     def _end(self, caller: Caller, epoch: int, start: int) -> int:
@@ -147,10 +164,14 @@ class Resumable(Briefed, torch.utils.data.IterableDataset):  # type: ignore[misc
         return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
 
 
-def _counted(items: Iterator[Any], stream: Stream, worker: int, is_plain: bool) -> Iterator[Any]:
+def _counted(
+    items: Iterator[Any], stream: Stream, worker: int, is_plain: bool, is_batched: bool
+) -> Iterator[Any]:
     """A transform may add random numbers, so only ids tell its items apart."""
+    rows = 0
     for count, item in enumerate(items, 1):
-        (counted := tally()).count(stream, worker, count)
+        rows += rows_in(item) if is_batched else 1
+        (counted := tally()).count(stream, worker, count, rows)
         if (shown := shown_by(item)) and (is_plain or shown[0] == "id"):
             counted.shown.append(Shown(stream, worker, count, *shown))
         yield item

@@ -108,7 +108,14 @@ class Replay(NamedTuple):
     def first(self, states: Frozen | None = None) -> Mark | None:
         """That of a new pass's first batch, from these states or the loaders' present ones."""
         self.load(states)
+        return self.read(1)
+
+    def read(self, steps: int) -> Mark | None:
+        """That of a new pass's batch of this number, if it has so many."""
         self.begin()
+        mark = Mark(0, [], {}, {}, {})
         with suppress(StopIteration):
-            return self.after(Mark(0, [], {}, {}, {}), self.fetch())
+            for _ in range(steps):
+                mark = self.after(mark, self.fetch())
+            return mark
         return None

@@ -3,7 +3,7 @@
 The proof is in what the datasets gave, never in the program's word. A loader whose steps are a dataset's own items
 began where the checkpoint left it. A loader with a state gives the last batch that was trained on again. In any other,
 each dataset begins where it had been read to for that batch. A checkpoint of 0.7.0 has no mark of that batch, so
-there a state or a `seek` is believed.
+one is made by reading the epoch again. Where that cannot be done, a state or a `seek` is believed.
 """
 
 import math
@@ -32,6 +32,11 @@ NOT_CARRIED_OVER = (
     "Lightning resumes at the start of an epoch, but the loader's state does not lead to the end of the one before, so"
     " rows could be repeated and skipped: let state_dict hold all that decides the next batch, or use a loader with no"
     " state"
+)
+STATE_DOES_NOT_FIT = (
+    "Lightning resumes at the start of an epoch with other ranks, workers, batches or datasets, which the loader's"
+    " state does not fit, and each of its passes goes on from the last, so rows would be repeated: restore those, or to"
+    " start the loader afresh, set checkpoint['hedgerow']['states'] to None in on_load_checkpoint"
 )
 HOLDS_BATCHES = (
     "Lightning resumes inside an epoch, but training_step may have held batches of dataloader_iter that it had yet to"
@@ -127,8 +132,9 @@ def require_continued(mark: Mark, began: Pass, length: int | None) -> None:
         place = mark.places_of(began.identity, began.rank)[-1]
         if not (starts := mark.starts(place, began.end, length)):
             raise InvalidInput(
-                "Lightning resumes inside an epoch, but a wrapper held rows back, or read ahead and kept no ids, or its"
-                " workers read unevenly, so a seek could repeat or skip rows: keep id in its batches, or give the"
+                "Lightning resumes inside an epoch, but a wrapper held rows back, or gave out other than as many as it"
+                " read and kept no ids, or its workers read unevenly, so a seek could repeat or skip rows: keep id in"
+                " its batches, or give the"
                 f" loader a state that holds those rows, {_OR_ELSE}"
             )
         done = starts[0] if len(starts) == 1 else f"{starts[0]} to {starts[-1]}"
@@ -171,6 +177,16 @@ def require_place(before: Epoch | None, now: Epoch, passes: list[Pass], step: in
         raise InvalidInput(
             f"Lightning resumes after {step} steps, at {wanted} as (epoch, done), but the dataset is at"
             f" {began[:2]}: resume on {before.began.ranks if before else 'the same'} ranks from there, {_OR_ELSE}"
+        )
+
+
+def require_counted(before: Epoch, passes: list[Pass], step: int) -> None:
+    """For a checkpoint of 0.7.0 on other ranks, which cannot read the old ranks' batches again."""
+    starts = {each.identity: each.start for each in passes}.values()
+    if before.at(step).start not in (*starts, sum(starts)):
+        raise InvalidInput(
+            f"the checkpoint is from 0.7.0, and on other ranks only a seek to done={before.at(step).start}, one batch"
+            f" for each step, is known to repeat and skip no rows: resume on {before.began.ranks} ranks, {_OR_ELSE}"
         )
 
 

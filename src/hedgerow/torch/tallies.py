@@ -48,17 +48,17 @@ class Shown(NamedTuple):
 
 class Tally:
     def __init__(self) -> None:
-        self.items: dict[tuple[Stream, int], int] = {}
-        """How many each worker has given, since the stream began."""
+        self.given: dict[tuple[Stream, int], tuple[int, int]] = {}
+        """How many items and rows each worker has given, since the stream began."""
         self.reads: deque[Read] = deque(maxlen=_MOST_READS)
         self.shown: deque[Shown] = deque(maxlen=MOST_SHOWN)
         self.is_aside = False
         """Whether another thread reads, which may be any way ahead."""
         self._thread = threading.get_ident()
 
-    def count(self, stream: Stream, worker: int, items: int) -> None:
+    def count(self, stream: Stream, worker: int, items: int, rows: int) -> None:
         self._note_thread()
-        self.items[stream, worker] = items
+        self.given[stream, worker] = items, rows
 
     def read(self, read: Read) -> None:
         self._note_thread()
@@ -70,8 +70,8 @@ class Tally:
 
     def drain(self, other: "Tally") -> "Tally":
         """Takes what the other has, though a thread be adding to it. A lock could hang a forked child."""
-        for key in list(other.items):
-            self.count(*key, other.items.pop(key))
+        for key in list(other.given):
+            self.count(*key, *other.given.pop(key))
         for _ in range(len(other.reads)):
             self.read(other.reads.popleft())
         self.shown.extend(other.shown.popleft() for _ in range(len(other.shown)))

@@ -3,9 +3,10 @@
 They do if the wrapper keeps `id`, or another column of whole numbers that differ from row to row.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from itertools import islice
 
 import numpy as np
 import torch
@@ -14,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 from hedgerow.torch.positions import checksum
 from hedgerow.torch.tallies import MOST_SHOWN, Shown, Stream, Tally
 
+_MOST_COLUMNS = 64
 _Plain = str | bytes | int | float
 
 
@@ -63,11 +65,25 @@ def parts_of(batch: object) -> list[object]:
     return [inner for part in each for inner in parts_of(part)]
 
 
-def _rows_in(batch: object) -> int:
-    first = next(iter(parts_of(batch)), None)
-    if isinstance(first, torch.Tensor):
-        return int(first.size(0)) if first.ndim else 1  # A nested one has no `len`.
-    return len(first) if isinstance(first, tuple) or (isinstance(first, np.ndarray) and first.ndim) else 1
+def rows_in(batch: object) -> int:
+    """By its first column."""
+    if isinstance(batch, Mapping | tuple):
+        return rows_in(next(iter(batch.values() if isinstance(batch, Mapping) else batch), None))
+    if isinstance(batch, torch.Tensor):
+        return int(batch.size(0)) if batch.ndim else 1  # A nested one has no `len`.
+    return len(batch) if isinstance(batch, list) or (isinstance(batch, np.ndarray) and batch.ndim) else 1
+
+
+def _sizes_in(batch: object, depth: int = 3) -> set[int]:
+    """The lengths of all that may be a column of it."""
+    if isinstance(batch, torch.Tensor | np.ndarray | _Plain) or not depth:
+        return {rows_in(batch)}
+    if isinstance(batch, list | tuple):
+        sizes, members = {len(batch)}, batch[:_MOST_COLUMNS]
+    else:
+        fields = batch if isinstance(batch, Mapping) else getattr(batch, "__dict__", {})
+        sizes, members = set(), list(islice(fields.values(), _MOST_COLUMNS))
+    return sizes.union(*(_sizes_in(member, depth - 1) for member in members))
 
 
 def checksums(parts: list[object]) -> set[int]:
@@ -80,6 +96,42 @@ def checksums(parts: list[object]) -> set[int]:
                 checksum(number, xxh3_64_intdigest(part.tobytes()) if isinstance(part, np.ndarray) else part)
             )
     return found
+
+
+class Balance:
+    """Whether as many rows have come out of a wrapper as went in. That needs no ids."""
+
+    def __init__(self) -> None:
+        self._given: dict[tuple[Stream, int], tuple[int, int]] = {}
+        self._owed = 0
+        """How many more rows all the streams have given than the batches have had."""
+        self._uneven: set[Stream] = set()
+        """Those of which some batch had other than the rows that were read for it."""
+        self._has_split = False
+        """Whether nothing was read for some batch."""
+        self._has_ids = False
+
+    def follow(self, tally: Tally, batch: object) -> None:
+        items, rows = Counter[Stream](), Counter[Stream]()
+        for key, given in tally.given.items():
+            before, self._given[key] = self._given.get(key, (0, 0)), given
+            items[key[0]] += given[0] - before[0]
+            rows[key[0]] += given[1] - before[1]
+        if not self._given:
+            return
+        sizes = _sizes_in(batch) - {1}
+        if rows.total() not in sizes:
+            self._uneven |= {
+                each for each in rows if rows[each] > 1 and not sizes & {rows[each], items[each]}
+            }
+        self._has_split |= not (rows or tally.reads)
+        self._has_ids = bool(values_in(batch, "id"))
+        self._owed += rows.total() - rows_in(tuple(batch) if isinstance(batch, list) else batch)
+
+    def is_clear(self, stream: Stream, lead: int) -> bool:
+        """Of a wrapper that has not read ahead, any column may show that. Ids that cannot be followed are believed."""
+        is_even = stream not in self._uneven or self._has_ids
+        return not self._owed or (is_even and not (lead or self._has_split))
 
 
 class Witness:
@@ -100,27 +152,20 @@ class Witness:
         """How many rows up to there were in none: they are dropped, or held."""
         self._holds = False
         """Whether one of those has come after all."""
-        self._counts: dict[tuple[Stream, int], int] = {}
-        self._owed = 0
-        """How many more rows all the streams have given than the batches have had."""
-
-    def balances(self, tally: Tally, batch: object) -> bool:
-        """Whether as many rows have come out as went in. That needs no ids."""
-        self._owed += sum(count - self._counts.get(key, 0) for key, count in tally.items.items())
-        self._owed += sum(len(item.values) - 1 for item in tally.shown)
-        self._counts |= tally.items
-        self._owed -= _rows_in(batch) if self._counts else 0
-        return not self._owed
+        self.balance = Balance()
 
     def follow(self, tally: Tally, batch: object) -> tuple[int, int] | None:
         """How many items a resume after this batch must skip, and may, if the rows show that."""
+        was_behind = self._behind
         self._is_lost = self._is_lost or not (all(map(self._add, tally.shown)) and self._use(batch))
         if self._is_lost or not self.stream:
             self._unused.clear()
             return None
         workers = self.stream.workers
         least = max((count - 1) * workers + worker + 1 for worker, count in self._reached.items())
-        if self._behind and self._holds:
+        if self._behind and (
+            self._holds or not was_behind
+        ):  # Only a later batch shows that rows were dropped.
             return least, -1
         counts = self._read if self._behind else self._reached  # A filter may have dropped those ahead too.
         return least, min(counts.get(worker, 0) * workers + worker for worker in range(workers))
