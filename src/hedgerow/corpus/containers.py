@@ -13,6 +13,7 @@ _WAVE64_DATA = re.escape(b"data" + bytes.fromhex("f3acd3118cd100c04f8edb8a"))
 _WMA, _WMA_PROPERTIES = b"\x30\x26\xb2\x75", bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365")
 _WEBM = b"\x1a\x45\xdf\xa3"
 _AAC, _AMR = b"\xff[\xf0\xf1\xf8\xf9]", b"#!AMR(-WB)?\n"
+_FILLER = re.compile(rb"(?s)\0+|TAG.{125}")
 _TAG = re.compile(b"TAG|APETAGEX")
 _PARENTS = _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
 _BLOCKS = 0xA1, 0xA3
@@ -75,6 +76,15 @@ def untagged(data: memoryview) -> memoryview:
     if bytes(data[:3]) != b"ID3" or len(data) < 10:
         return data
     return data[(20 if data[5] & 16 else 10) + (data[6] << 21 | data[7] << 14 | data[8] << 7 | data[9]) :]
+
+
+def unpadded(data: memoryview) -> memoryview:
+    """Without the zeros and tags that may lie before a frame of MP3 or MP2."""
+    while True:
+        rest = untagged(data[found.end() :] if (found := _FILLER.match(data)) else data)
+        if len(rest) == len(data):
+            return data
+        data = rest
 
 
 def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[tuple[bytes, int, int]]:

@@ -19,6 +19,7 @@ from hedgerow.corpus.sound import (
     WHOLE_WITHIN_S,
     Shape,
     change_of_rate,
+    from_its_header,
     identity,
     is_cut_already,
     mapped,
@@ -50,6 +51,8 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
     """The segment of a file or of its bytes, as WAV, or None if the segment is the whole file."""
     file, known = opened(source)
     with nullcontext() if file is None else file:
+        if not known and (bare := from_its_header(source)):
+            return cut(bare, segment)
         try:
             shape = known or shape_of(source)
         except BadRow as error:
@@ -75,7 +78,10 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             known = None  # Of joined pieces, libsndfile reads only the first.
         try:
             is_exact = known and (file.subtype not in _LOSSY or file.format == "MP3")
-            if is_exact or (segment.by_seek and file is not None):
+            if known and may_skip and file.format == "MP3" and (bare := gaps.without_long_padding(source)):
+                with opened(bare)[0] as other:
+                    samples = _as_sought(_sought(other, shape, first, frames), file, shape, first, frames)
+            elif is_exact or (segment.by_seek and file is not None):
                 samples = _sought(file, shape, first, frames)
             else:
                 samples = _decoded(source, file, shape, bool(known), first, frames)
@@ -154,7 +160,11 @@ class _Decoding:
 
 
 def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first: int, frames: int) -> Any:
-    """From a decoding of the whole recording, since a seek may land elsewhere. One that lands rightly is kept."""
+    """From a decoding of the whole recording, since a seek may land elsewhere."""
+    lengths = [shape.frames, (file if is_known else shape).frames]
+    if is_known and file.format == "OGG":  # Of joined streams, libsndfile reads the first.
+        source = gaps.before_damage(source) or source
+        lengths = [once(each, source).frames for each in (shape_of, _first_shape)]
     trimmed = once(_trimmed_frames, source) if is_known and file.subtype == "VORBIS" else 0
     if trimmed and shape.channels > 2:  # The two decoders order them differently.
         raise BadRow("its recording was trimmed and has over two channels, so it cannot be cut exactly")
@@ -163,16 +173,16 @@ def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first
         _blocks if is_known and not trimmed else _first_blocks if trimmed else decoding.blocks,
         shape.channels,
     )
-    lengths = (
-        shape.frames,
-        (file if is_known else shape).frames,
-    )  # Of joined streams, libsndfile has the first.
     if all(abs(whole.frames - trimmed - each) > ROUNDING_S * shape.rate for each in lengths):
         raise BadRow(
             f"its recording lasts {shape.seconds:g} s but decodes to {whole.frames / shape.rate:g} s, "
             "so it cannot be cut exactly"
         )
-    exact = whole.read(trimmed + first, frames)
+    return _as_sought(whole.read(trimmed + first, frames), file, shape, first, frames)
+
+
+def _as_sought(exact: Any, file: Any, shape: Shape, first: int, frames: int) -> Any:
+    """A seek that lands rightly is kept, since earlier releases stored it."""
     with suppress(RuntimeError):
         if file is not None and _are_alike(sought := _sought(file, shape, first, frames), exact):
             return sought
@@ -195,6 +205,10 @@ def _trimmed_frames(source: str | bytes) -> int:
 def _first_stream(source: str | bytes) -> str | bytes:
     with mapped(source) as data:
         return source if (size := decoding.first_stream_bytes(data)) == len(data) else bytes(data[:size])
+
+
+def _first_shape(source: str | bytes) -> Shape:
+    return shape_of(_first_stream(source))
 
 
 def _first_blocks(source: str | bytes) -> Iterator[Any]:
@@ -228,7 +242,8 @@ def _blocks(source: str | bytes) -> Iterator[Any]:
 
 def _skip(file: Any, frames: int) -> None:
     if file.seekable():
-        file.seek(frames)
+        if file.seek(frames) > file.frames:
+            raise RuntimeError("a seek went past its end")
         return
     for done in range(0, frames, 1 << 20):
         file.read(min(1 << 20, frames - done), "int16")

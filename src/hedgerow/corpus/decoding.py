@@ -5,10 +5,13 @@ from __future__ import annotations
 import io
 import re
 from collections.abc import Generator, Iterator
+from contextlib import closing, suppress
+from itertools import islice
 from typing import Any
 
 import numpy as np
 
+from hedgerow.corpus import containers
 from hedgerow.corpus.model import BadRow
 from hedgerow.util import giving_up
 
@@ -17,6 +20,7 @@ _CONTAINERS = "aac,aiff,amr,asf,au,caf,flac,matroska,mov,mp3,mpegts,nistsphere,o
 _OPTIONS = {"format_whitelist": _CONTAINERS, "protocol_whitelist": "none"}
 ZEROS = bytes(64)
 """So many show damage, where no audio can have them."""
+XING_FRAME = re.compile(rb"(?s)\xff[\xe2\xe3\xf2\xf3\xfa\xfb].{4}\0{7,32}(Xing|Info)")
 _OGG_GOES_ON, _OGG_BEGINS = re.compile(rb"OggS\0[^\x02]"), re.compile(rb"OggS\0\x02")
 
 
@@ -41,9 +45,26 @@ def _frames(source: str | bytes) -> Iterator[Any]:
 
     for packet in packets(source):
         try:
-            yield from packet.decode()
+            yield from _decode(packet)
         except av.FFmpegError:
             yield bytes(packet)
+
+
+def _decode(packet: Any) -> Any:
+    """Where MPEG audio was joined, a tag comes in one packet with the next frame, and FFmpeg would drop both."""
+    if (
+        packet.stream.container.format.name == "mp3"
+        and 0 < len(frame := containers.unpadded(memoryview(bytes(packet)))) < packet.size
+    ):
+        return packet.stream.decode(type(packet)(bytes(frame)))
+    return packet.decode()
+
+
+def first_frame_at(source: str | bytes) -> int:
+    """Of MP3 or MP2, or 0 for any other kind."""
+    with suppress(BadRow), closing(packets(source)) as found:
+        return sum(each.pos or 0 for each in islice(found, 1) if each.stream.container.format.name == "mp3")
+    return 0
 
 
 def first_stream_bytes(ogg: Any) -> int:

@@ -27,6 +27,7 @@ OVERSHOOT_S = 0.5  # how far a segment may run past its recording, as in Kaldi
 MAX_FRAMES_A_BYTE = 4096
 HEADER_BYTES = 1024
 _MAPPED_ALONE_BYTES = 16 << 20
+_MP3_FRAME_BYTES = 1441  # at most
 _SYSTEM_ERROR = 2  # libsndfile's code
 _DAMAGED = -2
 _mapping = threading.Lock()
@@ -229,12 +230,24 @@ def opened(source: str | bytes) -> tuple[Any, Shape | None]:
     return file, Shape(file.samplerate, frames, file.channels)
 
 
+def from_its_header(source: str | bytes) -> bytes | None:
+    """An MP3 from its Xing frame on, if padding lies before that. FFmpeg would then keep the encoder's delay."""
+    if not (first := once(decoding.first_frame_at, source)):
+        return None
+    with mapped(source) as data:
+        tag = len(data) - len(containers.untagged(memoryview(data)))
+        header = decoding.XING_FRAME.search(data, max(tag, first - _MP3_FRAME_BYTES), first + 42)
+        return bytes(data[header.start() :]) if header and header.start() > tag else None
+
+
 def shape_of(source: str | bytes) -> Shape:
     file, shape = opened(source)
     if file is not None:
         file.close()
     if shape:
         return shape
+    if bare := from_its_header(source):
+        return shape_of(bare)
     rate, frames, channels = once(decoding.measure, source)
     return Shape(rate, round(_count(source)[1] * rate) or frames, channels)
 
