@@ -13,8 +13,9 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 
-from hedgerow.api.limits import MAX_COLUMNS, MAX_ID_BYTES
+from hedgerow.api.limits import MAX_COLUMN_NAME_BYTES, MAX_COLUMNS, MAX_ID_BYTES
 from hedgerow.corpus.json_values import from_json
 from hedgerow.corpus.model import (
     Chunk,
@@ -231,7 +232,7 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
         if forced == "skip" or (written == DURATION_KEY and written in reading.exact):  # it is measured again
             continue
         reserved = written == "id" or (written == "payload" and not reading.keys)
-        name = f"source_{written}" if reserved else written.replace("/", ".")
+        name = f"source_{written}" if reserved else _flattened(written)
         if (
             written in reading.corrected
             and name not in reading.corrected
@@ -241,7 +242,7 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
             name = written  # a key of the branch, in a dump of it
         if name != written and written in reading.exact:  # An export may have both p/k and p.k.
             own = (each for each in reading.exact if reading.options.types.get(each) != "skip")
-            name = free_name(name, {*own, *columns})
+            name = _fitting(free_name(name, {*own, *columns}))
         if reading.corrected and name not in reading.corrected:
             name = _as_on_branch(name, chunk, reading)
         if name != written:
@@ -262,6 +263,18 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
         defaults=list(map(renamed, chunk.defaults)),
         omitted=list(map(renamed, chunk.omitted)),
     )
+
+
+def _flattened(name: str) -> str:
+    return _fitting(name.replace("/", ".")) if "/" in name else name
+
+
+def _fitting(name: str) -> str:
+    """A producer and a key together may be longer than a column's name. Its hash keeps it apart from others."""
+    if len(data := name.encode(errors="surrogatepass")) <= MAX_COLUMN_NAME_BYTES:
+        return name
+    end = f"~{xxhash.xxh3_64_hexdigest(data)}"
+    return data[: MAX_COLUMN_NAME_BYTES - len(end)].decode(errors="ignore") + end
 
 
 def _as_on_branch(name: str, chunk: Chunk, reading: Reading) -> str:

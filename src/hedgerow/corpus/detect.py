@@ -37,6 +37,7 @@ from hedgerow.corpus.names import (
     is_checksum,
     is_named_text,
 )
+from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.times import start_column
 from hedgerow.errors import InvalidInput, NotFound
 
@@ -230,8 +231,10 @@ def _detect(path: Path, reading: Reading, in_folder: bool = False) -> str:
     if not reading.keys and is_audio_file(path.name):
         return "folder"
     with text.reading_of(path):
-        if text.first_character(path, reading.options) in ("{", "["):
+        if (first := text.first_character(path, reading.options)) in ("{", "["):
             return _detect_json(path, reading, in_folder)
+        if not first and Stamp.beside(path, replace(reading, exact={}, as_stored=set())):
+            return "lhotse" if path.name.startswith("cuts.") else "nemo"  # an export of no rows
         return _detect_lines(path, reading) or _detect_delimited(path, reading, in_folder)
 
 

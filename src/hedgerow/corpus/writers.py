@@ -121,7 +121,12 @@ def _suits_datasets(type: pa.DataType) -> bool:
 
 def _write_webdataset(schema: pa.Schema, batches: Batches, output: Output) -> None:
     header = {"comment": Stamp.of(schema, ()).encode().decode()}  # which every tar reader passes over
-    for number, shard in _runs(batches, output.shard_bytes):
+    if (first := next(filter(len, batches), None)) is None:
+        tarfile.open(
+            output.file("shard-00000.tar"), "w"
+        ).close()  # Python reads no header that nothing follows.
+        return
+    for number, shard in _runs(chain([first], batches), output.shard_bytes):
         with tarfile.open(output.file(f"shard-{number:05}.tar"), "w", pax_headers=header) as tar:
             for sample in _samples(shard):
                 payload = sample.pop("payload", None)
