@@ -56,7 +56,7 @@ Each account says whether it is still open.
 | --- | --- |
 | A bare CR, and `-0` | [Fixed](bugs/cells_that_csv_writers_make_are_misread.md) |
 | A bad certificate | [Fixed](bugs/one_bad_certificate_refuses_calls.md). Another cluster behind an address with no TLS was not tried. |
-| Exports | A long key's, and an empty WebDataset, are still refused: `tests/corpus/test_exports_that_do_not_import_back.py`. |
+| Exports | [Fixed](bugs/empty_export_or_one_with_a_long_key_does_not_import.md), for a long key and for no rows. |
 | U+FEFF | It repeats, and is meant: files that were joined each bring their mark. |
 | Long integers; 300 comparisons | Both repeat, and were left. No digit is lost, and a list with `in` serves. |
 | A shuffled scan; a scan across a fork; a suspended client | Not seen again, in one, five and three tries. |
