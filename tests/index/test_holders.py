@@ -281,6 +281,33 @@ def test_holders_do_not_repeat_the_work_of_helpers_that_are_all_slow(simulate):
     simulate(story, zones=(1, 1, 1))
 
 
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        0,
+        pytest.param(
+            5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it awaits helpers")
+        ),
+    ],
+)
+def test_after_a_restart_a_write_waits_for_no_machine_but_one_holder(simulate, seconds):
+    """The others answer late, as processes do that are still starting."""
+
+    async def story(network):
+        front, (share,) = network.front(), network.map.index
+        for name in list(network.machines):
+            network.kill(name)
+        for cell in range(20):
+            await network.write(front, [cell], dies=True)
+        network.delays = dict.fromkeys(share.holders[1:], seconds)
+        network.boot()
+        network.patience, began = 60, (clock := asyncio.get_running_loop().time)()
+        await network.write(front)
+        assert clock() - began < 3
+
+    simulate(story, zones=(1, 1, 1))
+
+
 def test_an_index_folder_that_was_deleted_is_made_again(simulate):
     async def story(network):
         shutil.rmtree((folder := network.holding("a0").folder).parent)
