@@ -1,6 +1,7 @@
 """A machine gets an address that a founder has given back, and exits.
 
 With --first it is the address at which that founder began. Its map, and then the other's folder, are then deleted too.
+With --exchange, two founders only exchange their first addresses.
 """
 
 import os
@@ -56,6 +57,8 @@ def story(top):
     for number in range(3):
         shutil.copytree(top / "etc", top / f"{number}/etc")
     assert serves(top, first, first)
+    if "--exchange" in sys.argv:
+        return not (serves(top, first, swapped := (B, A, C)) and serves(top, swapped, swapped))
     assert serves(top, first, second)
     if not serves(top, second, third):
         return True

@@ -171,9 +171,33 @@ def test_a_second_node_is_refused_the_folder_until_the_first_has_ended(tmp_path)
             asyncio.run(first.keep())
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInput, reason="a copy of the other's folder looks the same")
-def test_founders_with_no_name_may_exchange_their_first_addresses(tmp_path):
-    joined(*grown(tmp_path))
-    after = parse(tmp_path, "bac", "d")
-    for host in "ab":
-        Folder(after, admission.own_entry(after, host)).take()
+def started(cluster, host, map, marks):
+    """`marks` has the folder of the node at each host, if that answers."""
+
+    async def status(node):
+        return SimpleNamespace(marked=marks[node.host]) if node.host in marks else None
+
+    me = admission.own_entry(cluster, host)
+    me = asyncio.run(admission.exchanged(cluster, me, map, SimpleNamespace(status=status)))
+    Folder(cluster, me).take()
+    return me
+
+
+@pytest.mark.parametrize("hosts", ["bacd", "bcad", "cbad"])
+def test_founders_with_no_name_may_exchange_their_first_addresses(tmp_path, hosts):
+    before, map = grown(tmp_path)
+    joined(before, map)
+    after, ids = parse(tmp_path, hosts[:3], "d"), [it.id for it in map.machines]
+    for id, host in zip(ids, hosts, strict=True):
+        assert (me := started(after, host, map, dict(zip(hosts, ids, strict=True)))).id == id
+        for known in [told(map, hosts), map][: 1 + (id[0] != host)]:
+            assert [it.host for it in LiveMap(after, me, known, None).nodes.values()] == list(hosts)
+
+
+@pytest.mark.parametrize("marks", [{"a": "a"}, {"a": None}, {}])
+def test_but_only_if_the_node_at_the_old_address_has_anothers_folder(tmp_path, monkeypatch, marks):
+    monkeypatch.setattr(admission, "_EXCHANGE_SECONDS", 0)
+    before, map = grown(tmp_path)
+    joined(before, map)
+    with pytest.raises(InvalidInput, match="the folder is another"):
+        started(parse(tmp_path, "bac", "d"), "b", map, marks)

@@ -10,12 +10,11 @@ from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Node
 
 
-def by_id(entries: Sequence[Node], map: Map, me: Node | None = None) -> dict[str, Node]:
-    """The likeliest reading of the file, among any that have `me` where it is."""
-    fitting = (
-        it for it in _readings(entries, map) if not me or (me.id in it and _place(it[me.id]) == _place(me))
-    )
-    return next(fitting, None) or next(_readings(entries, map))
+def by_id(entries: Sequence[Node], map: Map, me: Node | None = None, is_sure: bool = True) -> dict[str, Node]:
+    """The likeliest reading of the file, among any that have `me` where it is. `is_sure` says that `me` is no copy."""
+    readings = _readings(entries, map, is_sure)
+    fitting = (it for it in readings if not me or (me.id in it and _place(it[me.id]) == _place(me)))
+    return next(fitting, None) or next(_readings(entries, map, is_sure))
 
 
 def entry_ids(entries: Sequence[Node], map: Map) -> dict[str, str]:
@@ -24,7 +23,7 @@ def entry_ids(entries: Sequence[Node], map: Map) -> dict[str, str]:
     return {it.id: own.get(it.id, it.id) for it in map.machines}
 
 
-def _readings(entries: Sequence[Node], map: Map) -> Iterator[dict[str, Node]]:
+def _readings(entries: Sequence[Node], map: Map, is_sure: bool) -> Iterator[dict[str, Node]]:
     """By the addresses in the map, and then by order, since one may have passed on before the map was told."""
     nameless = [it for it in entries if it.name == it.host]
     unknown = [it for it in nameless if _is_unknown(it, map)]
@@ -32,7 +31,7 @@ def _readings(entries: Sequence[Node], map: Map) -> Iterator[dict[str, Node]]:
     yield _matched(entries, map, moved, map.machines)
     yield _matched(entries, map, unknown)
     # With no new address, another order is no evidence: the folder may be a copy of one that is in use.
-    if _places(nameless) - _places([it for it in map.machines if it.state != "retired"]):
+    if is_sure or _places(nameless) - _places([it for it in map.machines if it.state != "retired"]):
         yield _matched(entries, map, nameless)
 
 

@@ -1,5 +1,6 @@
 """Which machine of the map a node is, and whether it may run as that one."""
 
+import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from hedgerow.cluster.settings.ports import require_own_host
 from hedgerow.errors import InvalidInput
 
 _ATTEMPTS = 3
+_EXCHANGE_SECONDS, _POLL_SECONDS = 60, 0.5
 
 
 def own_entry(cluster: Cluster, name: str) -> Node:
@@ -31,17 +33,34 @@ def own_entry(cluster: Cluster, name: str) -> Node:
     return me
 
 
-def placed(cluster: Cluster, me: Node, map: Map) -> Node:
+def placed(cluster: Cluster, me: Node, map: Map, is_no_copy: bool = False) -> Node:
     """The machine that its entry stands for, if the folder's mark or the address in the map bears that out."""
     if marked := marked_id(me):
         machines = [it for it in map.machines if it.id == marked]
-        found = by_id(cluster.nodes, map, replace(me, id=marked))
+        found = by_id(cluster.nodes, map, replace(me, id=marked), is_no_copy)
     else:
         machines = [it for it in _moved_here(me, map) if it.serial == me.serial]
         found = by_id(cluster.nodes, map)
     for it in machines:
         if it.id != me.id and it.id in found and found[it.id].address("front") == me.address("front"):
             return replace(me, id=it.id, name=it.name)
+    return me
+
+
+async def exchanged(cluster: Cluster, me: Node, map: Map, supervisors: Supervisors) -> Node:
+    """Founders with no name may take each other's addresses, but so it looks if one has a copy of another's folder.
+
+    Only the node at the old address can tell: it then has another folder too.
+    """
+    if not _may_have_moved(me) or (moved := placed(cluster, me, map, is_no_copy=True)) == me:
+        return me
+    there = by_id(cluster.nodes, map).get(moved.id)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_EXCHANGE_SECONDS):
+            while there:
+                if status := await supervisors.status(there):
+                    return me if status.marked in (None, moved.id) else moved
+                await asyncio.sleep(_POLL_SECONDS)
     return me
 
 

@@ -82,6 +82,8 @@ class Status(msgspec.Struct):
     map_version: int = 0
     voters_term: int = 0
     can_code: bool = True
+    marked: str | None = None
+    """The id of the machine whose folder it had as it started."""
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""

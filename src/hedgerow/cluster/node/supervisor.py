@@ -25,7 +25,7 @@ from hedgerow.cluster.node import admission, migration
 from hedgerow.cluster.node.anchor import Anchor
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
-from hedgerow.cluster.node.folder import Folder
+from hedgerow.cluster.node.folder import Folder, marked_id
 from hedgerow.cluster.node.folder_lock import FolderLock
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
@@ -98,6 +98,7 @@ class _Supervisor:
         self._live = self._peers.live
         self._copies = MapCopies(cluster, self._live, supervisors)
         self._folder = Folder(cluster, me)
+        self._marked = marked_id(me)
         self._anchor: Anchor | None = None
         self._disk = DiskWatch(self._live, Secrets(cluster.secrets).client_context())
         self._shared = look_environment() | cluster_environment(cluster, me) | self._copies.environment
@@ -127,6 +128,8 @@ class _Supervisor:
             if changes.needs_codec(self._live.map) and not self._can_code():
                 raise InvalidInput(f"{me.name} cannot serve this cluster, since {isal.ADVICE}")
             if (found := self._placed()) != me:
+                return found
+            if (found := await admission.exchanged(cluster, me, self._live.map, self._supervisors)) != me:
                 return found
             self._folder.take()
             lock = stack.enter_context(FolderLock(self._folder.root))
@@ -267,7 +270,7 @@ class _Supervisor:
         status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
         status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
         status.voters_term = self._live.map.voters_term
-        status.can_code = self._can_code()
+        status.can_code, status.marked = self._can_code(), self._marked
         status.founding = self._founding.state() if self._founding else None
         if self._live.map.runs_journal(self._me.id):
             status.is_voter = False
