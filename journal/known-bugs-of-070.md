@@ -169,7 +169,6 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
 | A node whose folder is copied and later deleted needs a restart | None, since [that is all that a move does](moves-and-deletions.md) |
 | After all nodes restart, writes wait for helpers that are still starting | `test_after_a_restart_a_write_waits_for_no_machine_but_one_holder`† |
-| Founders with no name exchange their addresses | `test_founders_with_no_name_may_exchange_their_first_addresses`† |
 | A table's log may be neither listed nor read | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
 | A source changes with no sign | `test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio`† |
 | A `seek` is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_is_refused_with_a_checkpoint_of_0_7`† |
