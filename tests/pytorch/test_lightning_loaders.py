@@ -235,20 +235,12 @@ def test_any_other_dataset_reads_as_with_no_trainer(pin, tmp_path, stop, trainin
 
 def as_of_0_7(path):
     checkpoint = torch.load(path)
-    saved = checkpoint["hedgerow"]
-    del saved["datasets"], saved["began"]["identity"], saved["began"]["rank"], saved["began"]["is_moved"]
-    del (
-        saved["parts"],
-        saved["mark"],
-        saved["states"],
-        saved["shuffles"],
-        saved["contents"],
-        saved["began"]["end"],
-    )
-    for name in "told", "spent", "has_ended", "layout", "holds_batches", "world_size", "others":
-        del saved[name]
-    for name in "given", "early", "final", "seeds", "drawn":
-        del saved[name]
+    saved = {
+        name: checkpoint["hedgerow"][name] for name in ("step", "steps", "began", "next_epoch", "is_counted")
+    }
+    for name in "identity", "rank", "is_moved", "end":
+        del saved["began"][name]
+    checkpoint["hedgerow"] = saved
     return checkpoint, saved
 
 

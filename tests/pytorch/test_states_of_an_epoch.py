@@ -13,6 +13,7 @@ import torch
 from test_composed_loaders import assert_resumes, moved, path, pin  # noqa: F401
 from test_lightning_loaders import ROWS, fit
 from test_lightning_stops import StatefulLoader
+from test_proofs_of_place import Through, assert_refused, shuffled
 from torch.utils.data import DataLoader, WeightedRandomSampler, default_collate
 
 from hedgerow.torch import IterableDataset, MapDataset
@@ -131,8 +132,53 @@ def test_a_samplers_generator_is_kept_though_no_state_holds_it(pin, path, stop):
     assert_resumes(make, path, stop)
 
 
+@pytest.mark.parametrize("limit", [5, 6])
+def test_two_states_with_no_place_resume_where_a_limit_ended_their_passes(pin, path, limit):
+    assert_resumes(lambda *_: [Shuffled(pin), Shuffled(pin, 8)], path, limit, limit_train_batches=limit)
+
+
+def in_order(pin):
+    return StatefulLoader(MapDataset(pin, ["n"]), 2)
+
+
+def streamed(pin):
+    return StatefulLoader(Through(iter, IterableDataset(pin, ["n"], batch_size=2)), None)
+
+
+def drawn(pin, seed):
+    return StatefulLoader(MapDataset(pin, ["n"]), 2, sampler=shuffled(seed))
+
+
+@pytest.mark.parametrize("other", [in_order, streamed])
+@pytest.mark.parametrize("kind", [lambda pin, _: Augmenting(pin), drawn])
+def test_no_loader_proves_the_place_of_another(pin, path, kind, other):
+    before, after = (lambda *_, n=n: [kind(pin, n), other(pin)] for n in range(2))
+    assert_refused(before, after, path, 4, "other batches")
+
+
+def test_nor_does_one_sampler_that_of_another_in_the_same_loader(pin, path):
+    def both(seed):
+        parts = drawn(pin, seed), in_order(pin)
+        return lambda *_: StatefulLoader(Through(lambda: map(list, zip(*parts, strict=True))), None)
+
+    assert_refused(both(0), both(1), path, 4, "other batches")
+    assert fit(both(0), path) == fit(both(0))[4:]
+
+
+@ENDS
+@pytest.mark.parametrize("other", [in_order, streamed])
+@pytest.mark.parametrize("kind", [Shuffled, Augmenting])
+def test_each_of_two_loaders_ends_its_own_pass(pin, path, kind, other, stop, limit):
+    assert_resumes(lambda *_: [kind(pin), other(pin)], path, stop, limit_train_batches=limit)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=hedgerow.InvalidInput, reason="the shorter one's state changes as it cycles"
+    strict=True, raises=hedgerow.InvalidInput, reason="its next passes neither start again nor go on"
 )
-def test_two_states_with_no_place_resume_where_a_limit_ended_their_passes(pin, path):
-    assert_resumes(lambda *_: [Shuffled(pin), Shuffled(pin, 8)], path, 5, limit_train_batches=5)
+def test_a_state_that_lacks_its_buffer_resumes_just_before_its_stream_wraps_round(pin, path):
+    class Wrapping(Continuing):
+        def __iter__(self):
+            self.state["read"] = self.state.get("read", 0) % 12
+            return super().__iter__()
+
+    assert_resumes(lambda *_: Wrapping(pin), path, 7, limit_train_batches=7)

@@ -1,48 +1,53 @@
-"""Leaves loaders with a state as the end of an epoch left them, so that the next pass is that of an unbroken run.
+"""Leaves a loader with a state as the end of an epoch left it, so that the next pass is that of an unbroken run.
 
 A state may hold a place in the old pass, which the next must not obey, or what the next goes on from, or both. Only
-what the loaders do with it can tell. See `journal/a-loader-proves-its-place.md`.
+what the loader does with it can tell. See `journal/a-loader-proves-its-place.md`.
 """
 
-import math
 from itertools import pairwise
 
 from hedgerow.torch.feeds import is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.replays import Replay
 from hedgerow.torch.states import Frozen
+from hedgerow.torch.tracks import Ending
 
 _TRIAL_PASSES = 4
 
 
-def end_pass(replay: Replay, final: Frozen | None) -> bool:
-    """Whether that could be done. `final` has the loaders' states at the epoch's end."""
+def end_pass(replay: Replay, ending: Ending) -> bool:
+    """Whether that could be done."""
+    (final, tail), length = ending, length_of(replay.track.loader)
+    later = tail[tail.index("begin") :] if "begin" in tail else ()
     if _is_still(replay, final):
-        replay.begin()  # Lightning asks a pass for its length, even if it begins no other.
         replay.load(final)
     elif replay.run():
-        if length_of(replay.loader) is None:  # Lightning had read it to its end.
-            replay.drain(replay.entry.steps)
+        later = tail
     elif not final:
         return False
-    elif _is_cut(replay):
-        return _end_cut(replay, final)
-    else:
+    elif later or (replay.entry.steps >= length if length else tail):
         _end_whole(replay, final)
+    elif not _end_cut(replay, final):
+        return False
+    for act in later:
+        if act == "begin":
+            replay.track.begin()
+        else:
+            replay.drain(1)
     return True
 
 
-def end_other_pass(replay: Replay, final: Frozen | None, fits: bool) -> bool:
-    """The same for loaders that have changed. They start afresh if they keep nothing from pass to pass.
+def end_other_pass(replay: Replay, ending: Ending, fits: bool) -> bool:
+    """The same for a loader that has changed. It starts afresh if it keeps nothing from pass to pass.
 
     Any other needs its state, which `fits` only on the same ranks and datasets, and if it gives the last batch again.
     """
-    if fits and _is_still(replay, final):
-        return end_pass(replay, final)
+    if fits and _is_still(replay, ending.state):
+        return end_pass(replay, ending)
     if not _keeps_something(replay):
         return True
     try:
-        return fits and end_pass(replay, None)
+        return fits and end_pass(replay, ending._replace(state=None))
     except Exception:  # It is that of other workers, as torchdata asserts.
         return False
 
@@ -62,36 +67,30 @@ def _goes_on(one: Mark, other: Mark) -> bool:
 
 def _is_still(replay: Replay, final: Frozen | None) -> bool:
     """Whether no batch changes the state, so that it holds no place in a pass."""
-    return final is not None and final.equals(replay.entry.early) and final.equals(replay.entry.states)
-
-
-def _is_cut(replay: Replay) -> bool:
-    length = length_of(replay.loader)
-    return length is not None and any(
-        (length_of(each) or math.inf) > length for each in replay.loader.flattened
-    )
+    entry = replay.entry
+    return final is not None and final.equals(entry.state) and (entry.steps == 1 or final.equals(entry.early))
 
 
 def _end_whole(replay: Replay, final: Frozen) -> None:
     """Little or nothing was left of the old pass, so a state that gives much is that of the next."""
     replay.load(final)
-    replay.begin()
+    replay.track.begin()
     if replay.drain(most := replay.entry.steps // 2 + 1) == most:
         replay.load(final)
 
 
 def _end_cut(replay: Replay, final: Frozen) -> bool:
-    """A limit ended the old pass, so a state may give as much of it as of the next."""
+    """A limit or another loader ended the old pass, so a state may give as much of it as of the next."""
     entry = replay.entry
-    replay.first(entry.states)
-    is_sampled = all(is_torchdatas(each) and not is_stream(each.dataset) for each in replay.loader.flattened)
-    if is_sampled or final.equals(Frozen(replay.loader._state_dicts())):
+    replay.first(entry.state)
+    loader = replay.track.loader
+    if (is_torchdatas(loader) and not is_stream(loader.dataset)) or final.equals(replay.track.frozen()):
         return True  # Only chance has made its last batch another.
     if not (continued := replay.first(final)):
         return True
     then, anew, again = map(_reach, (continued, replay.first(), replay.first()))
     if then > anew == again:  # Each pass starts again.
-        replay.first(entry.states)
+        replay.first(entry.state)
     elif anew > then or (entry.early and _is_like(continued, replay.first(entry.early))):
         replay.load(final)  # Each goes on from the last, or the state has no place in one.
     else:

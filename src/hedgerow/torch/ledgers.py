@@ -7,7 +7,7 @@ in which it restores the loaders' states, and there the `CombinedLoader` that it
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from importlib import import_module
@@ -20,10 +20,10 @@ from hedgerow.torch.endings import end_other_pass, end_pass
 from hedgerow.torch.feeds import Feed, is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Pass, Position, checksum
-from hedgerow.torch.replays import Entry, Replay
-from hedgerow.torch.states import Frozen, Generators, Shuffle, shuffles_of
+from hedgerow.torch.replays import Replay
 from hedgerow.torch.tallies import Tally
-from hedgerow.torch.witnesses import Witness, checksums, parts_of
+from hedgerow.torch.tracks import Ending, Entry, Track
+from hedgerow.torch.witnesses import Witness
 
 _TRIAL_STEPS = 32
 
@@ -41,23 +41,37 @@ class _Preparation(NamedTuple):
         return partial, (type(self.loop)._load_combined_loader_states, self.loop)
 
 
+class _Step(NamedTuple):
+    """What is known of one of Lightning's batches."""
+
+    mark: Mark = Mark(0, [], {}, {}, {})
+    entries: tuple[Entry, ...] = ()
+    """One for each loader, if all have a state."""
+    epoch: int = 0
+    """The one that its datasets were told."""
+    spent: tuple[bool, ...] = ()
+    """Which of several loaders had run out, and begun again. An epoch with no length ends once all have."""
+
+    def has_states(self) -> bool:
+        return bool(self.entries) and all(each.state for each in self.entries)
+
+    def aged(self) -> "_Step":
+        entries = tuple(each._replace(mark=each.mark.aged()) for each in self.entries)
+        return self._replace(mark=self.mark.aged(), entries=entries)
+
+
 class Ledger:
     def __init__(self, feed: Feed) -> None:
         self._feed, self._loop = feed, feed.trainer.fit_loop
-        self._trained = Entry(Mark(0, [], {}, {}, {}))
-        self._ahead: deque[Entry] = deque()
+        self._trained = _Step()
+        self._ahead: deque[_Step] = deque()
         self._steps: int | None = None
         self._is_first = True
         self._watched: Any = None
-        self._shuffles: list[Shuffle] = []
-        self._generators = Generators([])
-        self._seeds: Sequence[Any] = ()
-        """Their states as the present pass began."""
+        self._tracks: list[Track] = []
         self._has_ended = False
         """Whether the epoch of the last trained batch has."""
-        self._final: Frozen | None = None
-        """The loaders' states as that epoch left them."""
-        self._latest: Frozen | None = None
+        self._endings: list[Ending] = []
         self._is_as_left = False
         """Whether the loaders have begun no pass since that batch."""
         self._takes: list[int] = []
@@ -69,8 +83,6 @@ class Ledger:
         self._layout = self._saved_layout = 0, 0, 0
         """Checksums of what a state is good for: the kinds of loaders, their ranks and datasets, and their shapes."""
         self._saved_names: set[int] = set()
-        self._last_batch: list[object] = []
-        self._again: Mark | None = None
         self._witness = Witness()
         self.parts: list[tuple[int, int | None]] = []
         """`Feed.parts`, before the loader had begun any."""
@@ -114,21 +126,17 @@ class Ledger:
         """`is_last` says whether the last trained batch was its epoch's."""
         self._settle()
         if is_last or self._has_ended:
-            self._note_final()
-        mark, states, shuffles, contents, epoch, spent, steps, early, seeds, drawn = self._trained
+            self._note_endings()
+        mark, entries, epoch, spent = self._trained
+        entries = entries if self._trained.has_states() else ()
         first, fewest = (*self._takes, 1, 1)[:2]
         return {
             "mark": mark.plain(),
-            "states": states and states.thawed(),
-            "shuffles": shuffles,
-            "contents": contents(),
+            "states": [each.state.thawed()[0] for each in entries if each.state] or None,
+            "entries": [each.plain() for each in entries],
+            "endings": [each.plain() for each in self._endings],
             "told": epoch,
             "spent": spent,
-            "given": steps,
-            "early": early and early.thawed(),
-            "seeds": seeds,
-            "drawn": drawn,
-            "final": self._final and self._final.thawed(),
             "has_ended": self._has_ended,
             "layout": self._layout,
             "holds_batches": first > fewest,
@@ -137,21 +145,13 @@ class Ledger:
     def load(self, saved: dict[str, Any], rank: int | None) -> None:
         """`rank` is this one's, if that is another's part."""
         mark = Mark.saved(saved["mark"])
-        states, early, self._final = (
-            Frozen(saved[name]) if saved[name] else None for name in ("states", "early", "final")
-        )
-        self._trained = Entry(
+        self._trained = _Step(
             mark if rank is None else mark.on_rank(rank),
-            states,
-            saved["shuffles"],
-            saved["contents"].copy,
+            tuple(map(Entry.saved, saved["states"] or (), saved["entries"])),
             saved["told"],
             tuple(saved["spent"]),
-            saved["given"],
-            early,
-            saved["seeds"],
-            saved["drawn"],
         )
+        self._endings = [Ending.saved(*each) for each in saved["endings"]]
         self._has_ended, self._saved_layout = saved["has_ended"], tuple(saved["layout"])
         self._saved_names = set(saved["datasets"])
 
@@ -176,11 +176,11 @@ class Ledger:
     def end_epoch(self) -> None:
         self._settle()
         self._has_ended = True
-        self._note_final()
+        self._note_endings()
 
-    def _note_final(self) -> None:
-        if self._is_as_left and self._trained.states:
-            self._final = self._frozen()
+    def _note_endings(self) -> None:
+        if self._is_as_left and self._trained.has_states():
+            self._endings = [each.ending() for each in self._tracks]
 
     def _settle(self) -> None:
         while self._steps is not None and self._steps < self._feed.all_steps():
@@ -189,7 +189,7 @@ class Ledger:
             if self._ahead:
                 self._takes = [*self._takes[:1], min([taken, *self._takes[1:]])]
                 self._trained, self._has_ended = [self._ahead.popleft() for _ in range(taken)][-1], False
-                self._final, self._is_as_left = None, True
+                self._endings, self._is_as_left = [], True
 
     def _prepare(self) -> None:
         self._watch(self._loop._combined_loader)
@@ -222,9 +222,16 @@ class Ledger:
 
         def begin(loader: Any) -> Any:
             if self._feed.is_fetching():
-                self._begin(lambda: kind.__iter__(loader), lambda: kind.__next__(loader))
+                self._begin(lambda: begin_tracks(loader), lambda: kind.__next__(loader))
                 return loader
             return kind.__iter__(loader)
+
+        def begin_tracks(loader: Any) -> None:
+            loaders, loader._flattened = loader._flattened, self._tracks or loader._flattened
+            try:
+                kind.__iter__(loader)
+            finally:
+                loader._flattened = loaders
 
         def fetch(loader: Any) -> Any:
             return (
@@ -237,8 +244,8 @@ class Ledger:
             return object.__new__, (kind,), vars(loader)
 
         if self._feed.direct() is None:
-            self._shuffles = list(shuffles_of(list(filter(_has_a_state, loader.flattened))))
-            self._generators = Generators(list(filter(_has_a_state, loader.flattened)))
+            if all(map(_has_a_state, loader.flattened)):
+                self._tracks = [Track(each, self._feed) for each in loader.flattened]
             loader.__class__ = type(
                 kind.__name__,
                 (kind,),
@@ -249,36 +256,32 @@ class Ledger:
     def _unwatch(self) -> None:
         if hasattr(self._watched, "_was"):
             self._watched.__class__ = self._watched._was
-        while self._shuffles:
-            self._shuffles.pop().close()
-        self._watched, self._is_as_left = None, False
+        for track in self._tracks:
+            track.close()
+        self._watched, self._tracks, self._is_as_left = None, [], False
 
     def _is_ours(self) -> bool:
         return self._feed.has_read or bool(self.parts)
 
-    def _has_states(self) -> bool:
-        return all(map(_has_a_state, self._watched.flattened))
-
     def _can_replay(self) -> bool:
-        return bool(self._trained.states and hasattr(self._watched, "_was") and self._has_states())
+        return self._trained.has_states() and len(self._tracks) == len(self._trained.entries)
 
     def _goes_back(self) -> bool:
         return self.is_inside and self._can_replay()
 
     def _carries_over(self) -> bool:
         """Whether these are the loaders of the epoch that has ended, and may keep something of it."""
-        loaders = self._watched.flattened
         if self._has_begun or not (self.first_pass and self._can_replay()):
             return False
         if not self._is_unchanged():
-            is_akin = self._layout[0] == self._saved_layout[0] and not self._saved_names.isdisjoint(
-                dict(self.parts)
-            )
-            return is_akin and not (
-                self._is_reloaded() or self._is_left_to_lightning or all(map(_only_counts, loaders))
-            )
-        # torchdata would read the whole epoch of a stream with no state again, for nothing.
-        return not all(_only_counts(each) and is_stream(each.dataset) for each in loaders)
+            is_akin = self._layout[0] == self._saved_layout[0] and self._saved_names & dict(self.parts).keys()
+            if not is_akin or self._is_reloaded() or self._is_left_to_lightning:
+                return False
+        return any(self._may_keep(each.loader) for each in self._tracks)
+
+    def _may_keep(self, loader: Any) -> bool:
+        """torchdata would read the whole epoch of a stream with no state again, for nothing."""
+        return not _only_counts(loader) or (self._is_unchanged() and not is_stream(loader.dataset))
 
     def _is_unchanged(self) -> bool:
         return self.has_own_states and self._layout == self._saved_layout
@@ -289,31 +292,33 @@ class Ledger:
 
     def _begin(self, begin: Callable[[], object], fetch: Callable[[], Any]) -> None:
         def begin_anew() -> None:
-            self._feed.tally, self._witness = Tally(), Witness()
-            self._seeds = self._generators.states()
+            if not self._tracks:
+                self._feed.tally, self._witness = Tally(), Witness()
             begin()
 
-        def go_on() -> None:
+        def read(steps: int) -> Mark | None:
             begin_anew()
-            if len(self._spent()) == len(self._trained.spent):
-                self._spent()[:] = self._trained.spent
+            mark = Mark(0, [], {}, {}, {})
+            with suppress(StopIteration):
+                for _ in range(steps):
+                    mark = self._after(mark, fetch())
+                return mark
+            return None
 
         self._settle()
         self._ahead.clear()
         self._takes, self._early, self._is_over, self._is_as_left = [], [], False, False
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
-        replay = Replay(
-            self._trained, self._watched, self._shuffles, self._generators, go_on, fetch, self._after
-        )
+        if self.is_replayed or self._carries_over():
+            for track in self._tracks:
+                track.stay()
+            begin()  # Lightning asks a pass for its length, even if it is over or refused.
         if self.is_replayed:
-            self._again, self._seeds = replay.run(), self._trained.seeds
-            if not self._again:
-                raise InvalidInput(resumes.NOT_REPEATED)
-            return
-        if self.unmarked and self.is_inside:
-            self._make_mark(replay, *self.unmarked)
-        if self._carries_over():
-            self._carry_over(replay)
+            self._go_back()
+        elif self.unmarked and self.is_inside and not self._tracks:
+            self._make_mark(read, *self.unmarked)
+        elif self._carries_over():
+            self._carry_over()
             self._is_over = self.first_pass == "spent" or self._is_reloaded()
         elif self.was_cut and not self.is_unrestored() and all(map(_only_counts, self._watched.flattened)):
             begin()  # That pass is left, as in an unbroken run.
@@ -321,39 +326,47 @@ class Ledger:
                 if getattr(loader.sampler, "next_yielded", None):  # torchdata's has yet to use its state.
                     loader.sampler.next_yielded = None
         self.was_cut, self._has_begun = False, True
-        if self.is_inside:
-            go_on()
-        elif not self._is_over:
+        if not self._is_over:
             begin_anew()
+        if self.is_inside and len(self._spent()) == len(self._trained.spent):
+            self._spent()[:] = self._trained.spent
 
-    def _make_mark(self, replay: Replay, began: Pass, steps: int) -> None:
+    def _go_back(self) -> None:
+        for track, entry in zip(self._tracks, self._trained.entries, strict=True):
+            if not (again := Replay(track, entry).run()):
+                raise InvalidInput(resumes.NOT_REPEATED)
+            track.go_on(entry, again)
+
+    def _make_mark(self, read: Callable[[int], Mark | None], began: Pass, steps: int) -> None:
         """Read the epoch again, if the program's `seek` is known, and the loader reads alike each time."""
         self.unmarked, feed = None, self._feed
         seeks = [start for _, start in self.parts if start is not None]
-        is_known = any(seeks) and not (
-            began.start and len(seeks) > 1
-        )  # It says where only one dataset began.
+        # The checkpoint says where only one dataset began.
+        is_known = any(seeks) and not (began.start and len(seeks) > 1)
         if not is_known or feed.holds_a_pass() or feed.takes_an_iterator():
             return
         with feed.rewound(began.start):
-            one, other = (replay.read(min(steps, _TRIAL_STEPS)) for _ in range(2))
+            one, other = (read(min(steps, _TRIAL_STEPS)) for _ in range(2))
             is_as_then = all(it.ranks == began.ranks and it.start in (0, began.start) for it in feed.passes())
             if one and other and one.streams() == other.streams() and is_as_then:
-                mark = replay.read(steps) if steps > _TRIAL_STEPS else one
-                self._trained = Entry(Mark.saved(mark.plain())) if mark else self._trained
+                mark = read(steps) if steps > _TRIAL_STEPS else one
+                self._trained = _Step(Mark.saved(mark.plain())) if mark else self._trained
         feed.end_epoch()
 
-    def _carry_over(self, replay: Replay) -> None:
-        """End the old pass as the checkpoint's run did. Only the loaders know what of it lasts into the next."""
-        position = self._feed.position
-        self._feed.position = Position(replay.entry.epoch, time.monotonic_ns(), True)
+    def _carry_over(self) -> None:
+        """End the old passes as the checkpoint's run did. Only a loader knows what of one lasts into the next."""
+        position, fits = self._feed.position, self.has_own_states and self._layout[1] == self._saved_layout[1]
+        self._feed.position = Position(self._trained.epoch, time.monotonic_ns(), True)
         self._tell_samplers(self.sampler_epoch - (self.first_pass == "new"))
-        if not self._is_unchanged():
-            fits = self.has_own_states and self._layout[1] == self._saved_layout[1]
-            if not end_other_pass(replay, self._final, fits):
-                raise InvalidInput(resumes.STATE_DOES_NOT_FIT)
-        elif not (end_pass(replay, self._final) or self._is_reloaded()):
-            raise InvalidInput(resumes.NOT_CARRIED_OVER)
+        endings = self._endings or [Ending(None, ())] * len(self._tracks)
+        for track, entry, ending in zip(self._tracks, self._trained.entries, endings, strict=True):
+            if not self._may_keep(track.loader):
+                continue
+            if not self._is_unchanged():
+                if not end_other_pass(Replay(track, entry), ending, fits):
+                    raise InvalidInput(resumes.STATE_DOES_NOT_FIT)
+            elif not (end_pass(Replay(track, entry), ending) or self._is_reloaded()):
+                raise InvalidInput(resumes.NOT_CARRIED_OVER)
         outdated = time.monotonic_ns()
         self._tell_samplers(self.sampler_epoch)
         self._feed.position, self.is_carried_over = position._replace(outdated=outdated), True
@@ -364,47 +377,26 @@ class Ledger:
             raise StopIteration
         if self._early:
             return self._early.pop()
-        trained = self.mark
-        is_wanted = (self._is_ours() or not trained.number) and self._has_states()
-        states = self._frozen() if is_wanted else None
+        self._settle()
+        for track in self._tracks:
+            track.expect(self._is_ours() or not self._trained.mark.number)
         try:
             batch = fetch()
         except StopIteration:
             self.is_empty = not self._ahead
             raise
-        last = self._ahead[-1].mark if self._ahead else trained
-        last, self._again = last.resumed_as(self._again) if self._again else last, None
-        mark, before = self._after(last, batch), self._last_batch
-        self._last_batch = parts = parts_of(batch[0]) if states and mark.may_be_shuffled() else []
-        shuffles, epoch = [each.state for each in self._shuffles], self._feed.position.epoch
-        earlier = self._ahead[-1] if self._ahead else self._trained
-        steps = 1 if self._is_first else earlier.steps + 1
-        self._ahead.append(
-            Entry(
-                mark,
-                states,
-                shuffles,
-                lambda: sorted(checksums(parts) - checksums(before)),
-                epoch,
-                tuple(self._spent()),
-                steps,
-                earlier.early if steps > 2 else states if steps == 2 else None,
-                self._seeds,
-                self._generators.states(),
-            )
-        )
+        last = self._ahead[-1] if self._ahead else self._trained.aged() if self._has_ended else self._trained
+        earlier = last.entries if len(last.entries) == len(self._tracks) else [Entry()] * len(self._tracks)
+        if entries := tuple(map(Track.entry, self._tracks, earlier)):
+            mark = Mark(last.mark.number + 1, [it for each in entries for it in each.mark.places], {}, {}, {})
+        else:
+            mark = self._after(last.mark, batch)
+        self._ahead.append(_Step(mark, entries, self._feed.position.epoch, tuple(self._spent())))
         self._is_first = False
         return batch
 
     def _spent(self) -> list[bool]:
         return getattr(self._watched._iterator, "_consumed", [])
-
-    def _frozen(self) -> Frozen | None:
-        """A run that saves no checkpoint needs no state that works. One that does meets the error there."""
-        with suppress(Exception):
-            self._latest = Frozen(self._watched._state_dicts(), self._latest)
-            return self._latest
-        return None
 
     def _after(self, last: Mark, batch: Any) -> Mark:
         tally = Tally().drain(self._feed.tally)

@@ -2,6 +2,7 @@
 the last batch that was trained on, and a resume is held against that.
 """
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from hedgerow.torch.positions import Pass, checksum
@@ -68,6 +69,8 @@ class Mark(NamedTuple):
     """Of its pass."""
     shows: tuple[str, int] | None = None
     """A column that tells the batch's rows, and a checksum of its values."""
+    draws: Sequence[int] = ()
+    """A checksum of each list of indexes, since a loader may read through several samplers."""
 
     @classmethod
     def saved(cls, fields: dict[str, Any]) -> "Mark":
@@ -93,7 +96,8 @@ class Mark(NamedTuple):
         walks = dict.fromkeys(_from_the_start(rows) - sampled.keys(), 0) if is_first else self.walks
         paths = {name: [last, *rows.get(name, ())] for name, last in walks.items()}
         walks = {name: path[-1] for name, path in paths.items() if path == sorted(path)}
-        return Mark(self.number + 1, self._places_after(tally), rows, sampled, walks, is_first)
+        draws = sorted(map(checksum, {tuple(read.sampled) for read in reads if read.sampled}))
+        return Mark(self.number + 1, self._places_after(tally), rows, sampled, walks, is_first, None, draws)
 
     def witnessed(self, witness: Witness, tally: Tally, batch: Any) -> "Mark":
         shown = witness.follow(tally, batch)
@@ -140,7 +144,8 @@ class Mark(NamedTuple):
         return {(name, row) for name, rows in self.rows.items() for row in rows}
 
     def has_the_indexes_of(self, again: "Mark") -> bool:
-        return any(indexes and indexes in again.sampled.values() for indexes in self.sampled.values())
+        is_last = any(indexes and indexes in again.sampled.values() for indexes in self.sampled.values())
+        return is_last and set(self.draws) <= set(again.draws)
 
     def streams(self) -> list[tuple[int, int, int]]:
         """The identity and epoch of each, and how far it has been read."""
@@ -155,6 +160,8 @@ class Mark(NamedTuple):
 
     def is_repeated_by(self, again: "Mark", batch: object) -> bool:
         """Whether that is the same batch. Rows beside a stream's or a sampler's may be drawn at random, as noise is."""
+        if not set(self.draws) <= set(again.draws):
+            return False
         if self.shows:
             return tuple(self.shows) == _shows(batch, self.shows[0])
         places = [place for place in self.places if not place.is_old]

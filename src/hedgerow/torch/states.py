@@ -91,23 +91,22 @@ def shuffles_of(loaders: list[Any]) -> Iterator[Shuffle]:
 
 
 class Generators:
-    """Those that loaders and their samplers were given. A loader's state may lack them, as torchdata's does."""
+    """Those that a loader and its samplers were given. Its state may lack them, as torchdata's does."""
 
-    def __init__(self, loaders: list[Any]) -> None:
-        self._all: list[tuple[torch.Generator, bool]] = []
-        for loader in loaders:
-            samplers = [getattr(loader, name, None) for name in ("sampler", "batch_sampler")]
-            for holder in loader, *samplers, getattr(samplers[1], "sampler", None):
-                generator = getattr(holder, "generator", None)
-                if isinstance(generator, torch.Generator) and all(generator is not it for it, _ in self._all):
-                    self._all.append((generator, bool(getattr(loader, "num_workers", 0))))
+    def __init__(self, loader: Any) -> None:
+        samplers = [getattr(loader, name, None) for name in ("sampler", "batch_sampler")]
+        held = (
+            getattr(it, "generator", None)
+            for it in (loader, *samplers, getattr(samplers[1], "sampler", None))
+        )
+        self._all = list({id(it): it for it in held if isinstance(it, torch.Generator)}.values())
+        self._has_workers = bool(getattr(loader, "num_workers", 0))
 
     def states(self) -> list[torch.Tensor]:
-        return [generator.get_state() for generator, _ in self._all]
+        return [generator.get_state() for generator in self._all]
 
     def restore(self, states: Sequence[torch.Tensor], is_inside: bool = False) -> None:
         """Inside a pass, a loader with workers may have drawn any way ahead, and is left as it is."""
-        if len(states) == len(self._all):
-            for (generator, has_workers), state in zip(self._all, states, strict=True):
-                if not (is_inside and has_workers):
-                    generator.set_state(state.cpu())
+        if len(states) == len(self._all) and not (is_inside and self._has_workers):
+            for generator, state in zip(self._all, states, strict=True):
+                generator.set_state(state.cpu())
