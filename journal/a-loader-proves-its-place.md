@@ -72,7 +72,7 @@ A state may be just the epoch, or lack an order or a buffer. To refuse those bro
 | --- | --- |
 | Load what Lightning saved, as 0.7.0 did | Exact for a state that is the epoch, but only from a last step. With a place in the state, the next epoch had too few steps. It is also the first rank's alone. |
 | Leave the replayed pass, and begin another | Skips an epoch's order if the state is the epoch. |
-| See what the loader does with the states of the pass's end (chosen) | 20 loaders resumed at every end as if unbroken, or with whole epochs where nothing holds the order. The other two did so or were refused. |
+| See what the loader does with the states of the pass's end (chosen) | 21 loaders resumed at every end as if unbroken, or with whole epochs where nothing holds the order. The other did so or was refused. |
 
 A state that no batch changed is simply loaded. After a whole pass, one that gives over half an epoch is the next epoch's, and finding that out reads so much. After a limit, a few first batches show whether a new pass starts again, goes on, or ignores the state.
 A first draft took one probe for proof of starting again, and skipped rows of a stream that had just wrapped round.
