@@ -113,3 +113,15 @@ Medians of three in turn, 0.7.0 first. `everyday.py --nodes 3`, in ms:
 | Opus | 0.16, 0.16 | 1.25, 5.09 | 1.24, 3.69 |
 
 The main job, for 25 s on five nodes, had no wrong answer. It made 290, 355 and 199 cycles a second on 0.7.0, and 379, 116 and 132 now. That settles nothing: in the last three runs the host kept the cores waiting, for 227 to 617 s in all, against 14 s in each of the first two.
+
+## With the second sync, `5ba34ddc`
+
+Each member now [syncs a note after each batch](marks-for-pins.md#in-a-cluster). The main job as above, but for 25 s, four times in turn. No run had a wrong answer.
+
+| | 0.7.0 | with the fixes |
+| --- | --- | --- |
+| Cycles a second | 262, 369, 313, 326 | 230, 342, 400, 326 |
+| Merge p99, ms | 116, 130, 93, 75 | 178, 75, 139, 91 |
+| Servers' CPU, ms a cycle | 39.8, 33.0, 31.7, 29.3 | 40.4, 29.6, 32.2, 31.1 |
+
+The medians are 319 and 334, which is level. The host kept the cores waiting in the first pair, for 81 and 168 s in all, and for at most 13 s in the others. A disk with slower syncs would pay more.
