@@ -131,7 +131,17 @@ Models that had written none of the code listed these, under the labels below. A
 
 ## The testers' scripts
 
-All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each, as did the first nine for journals. The other 39, for journals, moves, bounds and waits, were not run for this page.
+All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each.
+
+Of the 48 for journals, moves, bounds and waits, 47 ran on `667260e5`, up to five at once on four cores. 41 were right at the first try. The others:
+
+| script | first try | why |
+| --- | --- | --- |
+| `restart_beside_a_silent_machine_stops_the_store`, `returned_member_and_one_other_are_no_majority` | Wrong | They are H2 and H7. A write took under a second once the silent machine was back, or after `recover --without`. |
+| `second_upgrade_after_going_back_never_starts` | Wrong | It goes back as 0.7.0's manual said. It is right once it also puts back `secrets/`, as `upgrading.md` now says. |
+| `one_old_disk_makes_a_cold_start_wait_for_the_dead`, `upgrade_keeps_the_five_default_zones_of_seven_machines` | No verdict | The cluster did not become whole in time, on overloaded cores. Each was right in a second run, with less beside it. |
+| `objects_of_a_dead_machine_are_called_absent` | No verdict | With three of five machines failed, `check` gave no answer in 200 s. A second run allowed 700 s, and was right: `check` named the silent machine after 73 s. Overload is the likely cause, and is not proved. |
+| `emptied_index_holders_in_a_move_stop_the_store_for_many_minutes` | Not yet run | It asks for eight cores. |
 
 ## The bugs of the unreleased work
 
@@ -180,4 +190,4 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 
 ## The scripts of earlier releases' bugs
 
-174 of 182 were right on `a14cd2c6`. Six give no verdict on 0.7.0 either. One showed that whole recordings took gigabytes again, which is fixed. In `a_burst_of_conflicts_holds_the_journal` no loop was held, but there was one election, on overloaded cores.
+174 of 182 were right on `a14cd2c6`. Six give no verdict on 0.7.0 either. One showed that whole recordings took gigabytes again, which is fixed. In `a_burst_of_conflicts_holds_the_journal` no loop was held, but there was one election, on overloaded cores. Alone on four cores, on `667260e5`, it was right: no hold, no election, and no cycle over 0.2 s.
