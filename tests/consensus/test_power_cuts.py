@@ -96,3 +96,15 @@ def test_so_it_does_with_one_that_its_last_life_had_only_synced(tmp_path):
     note.keep([Write(None, standing, [], BLANK, [("a", Synced(1, tail, True))])])
     note.close()
     assert note.read("ours") == tail
+
+
+def test_a_note_that_is_deleted_under_its_member_is_made_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(high_water, "_LOOK_SECONDS", 0)
+    story = Powered(tmp_path, monkeypatch, 1)
+    old = story.nodes["A"].disk
+    (tmp_path / "A/high-water").unlink()
+    story.put(b"last")
+    story.cut_the_power()
+    story.restart(A=old)
+    story.cut_the_power()
+    assert story.seen["losses"]

@@ -8,6 +8,7 @@ import os
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from time import monotonic
 
 import msgspec
 
@@ -16,6 +17,9 @@ from hedgerow.cluster.journal.consensus.frames import frame, unframe
 from hedgerow.cluster.journal.consensus.messages import Synced, Write
 from hedgerow.storage.syncing import sync_folder
 
+_LOOK_SECONDS = 1
+"""A file that is deleted is made again within this time. Each call in the thread delays a commit."""
+
 
 class HighWater:
     def __init__(self, data: str | Path, tail: Position) -> None:
@@ -23,6 +27,7 @@ class HighWater:
         self._path = Path(data, "high-water")
         self._descriptor = -1
         self._tail, self._noted = tail, BLANK
+        self._look_at = 0.0
 
     def read(self, store: str) -> Position:
         with suppress(OSError, msgspec.DecodeError):
@@ -48,7 +53,12 @@ class HighWater:
             self._descriptor = -1
 
     def _write(self, store: str) -> None:
+        if self._descriptor >= 0 and monotonic() >= self._look_at:
+            self._look_at = monotonic() + _LOOK_SECONDS
+            if not os.fstat(self._descriptor).st_nlink:
+                self.close()
         if self._descriptor < 0:
+            self._noted = BLANK
             self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
         os.pwrite(self._descriptor, frame(msgspec.msgpack.encode((store, self._tail)), 0), 0)
         if self._noted == BLANK:
