@@ -6,6 +6,7 @@ A model that had written none of the code tested upgrades and the operator's too
 
 - [`status` allows a failure beside a node that needs a restart.](bugs/status_allows_a_failure_beside_a_node_that_needs_a_restart.md)
 - [A journal confirms writes after its folder has moved to another disk.](bugs/journal_confirms_writes_after_its_folder_has_moved.md)
+- [A move by hard links passes for a deletion.](bugs/move_by_hard_links_passes_for_a_deletion.md)
 
 ## Upgrades
 
