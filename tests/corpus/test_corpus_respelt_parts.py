@@ -60,12 +60,38 @@ def test_a_row_that_states_its_unit_is_not_read_in_another(lab, whole):
     assert sorted(row["import/duration"] for row in rows.values()) == [0.125, 0.125, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.6.0 recorded nothing of the columns that it cut by"
-)
-def test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio(lab):
-    lab.store.create_branch("main").import_rows({"id": ["x"], "payload": [wav(0, 1)], "a": [1.0], "b": [2.0]})
-    assert lab.load({"t.csv": "id,a\nx,1.5\n"}, replace=True)["x"]["a"] == 1
+def as_0_6_cut_them(lab, **columns):
+    """Two clips of 1 s. It attached their lengths unless a column `duration` had them."""
+    main = lab.store.create_branch("main")
+    main.import_rows(
+        {"id": ["first", "x"], "payload": [wav(0, 1), wav(1, 1)], "score": [0.0, 0.5], **columns}
+    )
+    if "duration" not in columns:
+        main.attach("import", {"id": ["first", "x"], "duration": [1.0, 1.0]})
+
+
+@pytest.mark.parametrize("beside", [{}, {"duration": [1.0, 1.0]}])
+@pytest.mark.parametrize("unit", UNITS.values())
+def test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio(lab, unit, beside):
+    as_0_6_cut_them(lab, a=[0 * unit, 3 * unit], b=[unit, 4 * unit], **beside)
+    before = lab.rows()
+    for line in "a\nx,7", "b\nx,7", "b\nfirst,7":
+        assert lab.load({"t.csv": f"id,{line}\n"}, replace=True) == before
+        assert "places it in its recording" in lab.complaints()
+    assert lab.load({"t.csv": f"id,a,score\nx,{3 * unit},0.25\n"}, replace=True)["x"]["score"] == 0.25
+    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True, times="ignore")["x"]["a"] == 7
+
+
+def test_numbers_that_lie_a_clips_length_apart_by_chance_may_change(lab):
+    as_0_6_cut_them(lab, up=[5, 2], down=[3, 1], label=[0, 1], samples=[8000, 8000])
+    row = lab.load({"t.csv": "id,up,label,samples\nx,3,0,1\n"}, replace=True)["x"]
+    assert (row["up"], row["label"], row["samples"]) == (3, 0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its start looks like any other number")
+def test_so_does_the_start_of_one_that_0_6_cut_by_a_duration(lab):
+    as_0_6_cut_them(lab, a=[0.0, 3.0], duration=[1.0, 1.0])
+    assert lab.load({"t.csv": "id,a\nx,1.5\n"}, replace=True)["x"]["a"] == 3
 
 
 @pytest.mark.parametrize("whole", [False, True])

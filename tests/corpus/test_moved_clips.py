@@ -33,3 +33,28 @@ def test_an_omitted_time_is_kept_only_if_it_holds(lab, given, kept, beside, whol
     for _ in range(2):
         assert load(given, beside, replace=True, format="jsonl") == [given | kept, OLD]
     assert lab.report.added == lab.report.left_out == 0
+
+
+@pytest.mark.parametrize("path", ["new.wav", "old.wav"])
+@pytest.mark.parametrize(("start", "end"), [(0.25, 0.75), (30.0, 31.0), (1.0, 9.0)])
+def test_times_that_cut_nothing_outlast_a_new_path(lab, start, end, path):
+    lab.load(
+        {"t.csv": f"id,path,start,end\na,old.wav,{start},{end}\n", "old.wav": wav(0, 1)},
+        "t.csv",
+        times="ignore",
+    )
+    row = lab.load({"t.csv": f"id,path\na,{path}\n", path: wav(5, 2)}, "t.csv", replace=True, format="csv")[
+        "a"
+    ]
+    assert (row["start"], row["end"], row["payload"]) == (start, end, wav(5, 2))
+
+
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize(
+    ("names", "times"), [("start,end", "1.0,2.5"), ("offset_ms,duration_ms", "3000,1200")]
+)
+def test_times_that_cut_a_clip_do_not(lab, names, times, whole):
+    files = {"t.csv": f"id,path,{names}\na,r.wav,{times}\n", "r.wav": wav(0, 4), "new.wav": wav(5, 2)}
+    lab.load(files, "t.csv", whole_recordings=whole)
+    row = lab.load({"t.csv": "id,path\na,new.wav\n"}, "t.csv", replace=True)["a"]
+    assert [row.get(name) for name in ("payload", *names.split(","))] == [wav(5, 2), None, None]

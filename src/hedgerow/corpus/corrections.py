@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
 from itertools import product
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -16,11 +17,12 @@ import pyarrow as pa
 from hedgerow.api.column_names import is_key_column
 from hedgerow.client.reading.cuts import Cut, are_lhotses, said_columns
 from hedgerow.client.reading.replaced_words import SAID_COLUMNS
-from hedgerow.corpus import places, sound
+from hedgerow.corpus import places, sound, unrecorded
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.corpus import Corpus
 from hedgerow.corpus.durations import seconds_of
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.model import BadRow, Chunk, Options, Problem
 from hedgerow.corpus.names import (
     DURATION_KEY,
@@ -239,11 +241,21 @@ def _without_old_times(chunk: Chunk, held: Held, options: Options) -> Chunk:
     if not (theirs := held.last_seen(asked, [DURATION_KEY])):
         return chunk
     known = set[str]().union(*theirs.values(), *span_columns(frozenset(table.column_names)))
-    lines = _lines(chunk, ["id", *known.intersection(table.column_names)])
+    lines = list(_lines(chunk, ["id", *known.intersection(table.column_names)]))
     stale = [
         _old_times(theirs.get(line["id"], {}), line, seconds)
         for line, seconds in zip(lines, seconds_of(table)[0].tolist(), strict=True)
     ]
+    # A line with no start says nothing of times that only said where a clip came from.
+    doubted = {
+        line["id"]
+        for line, cleared in zip(lines, stale, strict=True)
+        if cleared and not span_columns(frozenset(line)).starts and not _is_placed(theirs[line["id"]])
+    }
+    locate = Locator([Path(chunk.file).parent], options)
+    rows = held.last_seen(doubted, [DURATION_KEY, *(n for n, t in held.types.items() if t == pa.string())])
+    uncut = {sample for sample in doubted if not unrecorded.was_cut(rows[sample], locate)}
+    stale = [set() if sample in uncut else cleared for sample, cleared in zip(ids, stale, strict=True)]
     if not any(stale):
         return chunk
     added = frozenset[str]().union(*stale).difference(table.column_names)
@@ -251,6 +263,10 @@ def _without_old_times(chunk: Chunk, held: Held, options: Options) -> Chunk:
         table = table.append_column(name, pa.nulls(len(table), held.types.get(name)))
     omitted = zip(chunk.omitted or [frozenset()] * len(chunk), stale, strict=True)
     return replace(chunk, table=table, omitted=[(each | added) - cleared for each, cleared in omitted])
+
+
+def _is_placed(row: Cells) -> bool:
+    return row.get("payload_start") is not None or bool(places.chosen(row))
 
 
 def _old_times(old: Cells, line: Cells, seconds: float) -> set[str]:
@@ -300,10 +316,11 @@ def _with_place_kept(chunk: Chunk, held: Held, options: Options) -> Iterator[Chu
     ]
     if not set(names).difference(["id", *TEXT_COLUMNS, *SPEAKER_COLUMNS]):  # the usual case, at no cost
         return iter([chunk])
-    is_safe = not (columns or options.time_columns or set(PLACE_COLUMNS).intersection(names))
+    bounds = set[str]() if options.times == "ignore" else unrecorded.bounds_among(names, ids, held)
+    is_safe = not (columns or bounds or options.time_columns or set(PLACE_COLUMNS).intersection(names))
     theirs = held.last_seen(list(held.removed(ids)) if is_safe else ids, names)
     for row, line in enumerate(_lines(chunk, names) if theirs else ()):
-        if (sample := line.pop("id")) in theirs and (cause := _move(theirs[sample], line, options)):
+        if (sample := line.pop("id")) in theirs and (cause := _move(theirs[sample], line, options, bounds)):
             causes[row] = cause
     asked = {ids[row] for row in causes}
     silent = held.among(asked) - held.payloads(asked).keys()
@@ -317,10 +334,12 @@ def _lines(chunk: Chunk, names: list[str]) -> Iterator[Cells]:
         yield {name: cell for name, cell in line.items() if name not in omitted}
 
 
-def _move(old: Cells, line: Cells, options: Options) -> str | None:
+def _move(old: Cells, line: Cells, options: Options, bounds: set[str]) -> str | None:
     """Why a line without audio would leave a row's columns at odds with its payload."""
     is_whole = old.get("payload_start") is not None
     chosen = places.chosen(old) | {chosen_column(line, name) or name for name in options.time_columns or ()}
+    if not is_whole and old.get(TIME_COLUMNS_KEY) is None:
+        chosen |= {name for name in bounds if old.get(name) is not None}
     fixed = set(PLACE_COLUMNS)
     if is_whole or (options.times != "ignore" and (chosen or times_of(old))):
         fixed |= {

@@ -50,6 +50,9 @@ class Held:
     def column(self, name: str) -> Iterator[pa.Array]:
         return (batch.column(0) for batch in self._snapshot.scan([self._prefix + name]))
 
+    def first_ids(self, count: int) -> list[str]:
+        return [sample for ids in islice(self.column("id"), 1) for sample in ids[:count].to_pylist()]
+
     def among(self, ids: Iterable[str]) -> set[str]:
         """Those of the rows that are there."""
         scans = (self._snapshot.scan(["id"], where=pc.field("id").isin(part)) for part in _in_parts(ids))
