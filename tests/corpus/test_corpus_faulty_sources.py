@@ -6,6 +6,8 @@ import tarfile
 from io import BytesIO
 from types import SimpleNamespace
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from corpora import Lab, jsonl, parquet, tar, wav, write
 from simulated_sources import Bucket, Disk
@@ -248,6 +250,24 @@ def test_a_file_is_another_only_by_its_inode_and_its_ctime(monkeypatch):
             look(2, 2)
 
 
+@pytest.mark.parametrize(
+    ("folder", "column", "log"),
+    [("data", "n", "metadata"), ("ab", "n", "_delta_log"), ("2020", "_hoodie_commit_time", ".hoodie")],
+)
+def test_a_table_whose_log_may_not_be_seen_is_known_by_its_files(plain, bucket, folder, column, log):
+    marks = [{"PARQUET:field_id": number} if column == "n" else None for number in "12"]
+    schema = pa.schema(
+        [pa.field(name, pa.string(), metadata=it) for name, it in zip(["id", column], marks, strict=True)]
+    )
+    pq.write_table(pa.table([["deleted"], ["x"]], schema=schema), file := BytesIO())
+    bucket.put({f"{folder}/t.parquet": file.getvalue(), f"{folder}2/t.parquet": parquet(id=["a"])})
+    bucket.before = lambda what: 403 * (f"c/{folder}" not in what)
+    with pytest.raises(InvalidInput, match=f"deleted rows.*--skip {log}"):
+        import_corpus(plain.store, f"{bucket.root}/{folder}", "main")
+    assert import_corpus(plain.store, f"{bucket.root}/{folder}2", "main").added == 1
+    assert import_corpus(plain.store, f"{bucket.root}/{folder}", "main", skip=[log]).added == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like plain Parquet")
 def test_a_table_is_refused_though_nothing_above_its_data_may_be_seen(plain, bucket):
     bucket.put({"metadata/v1.metadata.json": "{}", "data/t.parquet": parquet(id=["deleted"], payload=[A])})
@@ -255,10 +275,18 @@ def test_a_table_is_refused_though_nothing_above_its_data_may_be_seen(plain, buc
     assert attempt(plain, bucket, "data", "main") == ({}, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an ETag, a time and a size are compared")
 def test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio(plain, bucket):
     bucket.signs = lambda data: {}
     bucket.put(CASES["table of a tar"])
     other = {"clips.tar": swapped("clips.tar", BOTH)}
     rows, _ = attempt(plain, bucket, "t.csv", "main", on_progress=lambda _: bucket.put(other))
     assert not [id for id, row in rows.items() if row["payload"] != {"a": A, "b": B}[id]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the audio itself has changed")
+def test_nor_does_one_whose_headers_stay_too(plain, bucket):
+    bucket.signs = lambda data: {}
+    bucket.put(CASES["shard"])
+    other = {"w.tar": tar(("a.wav", B), ("a.txt", "2"), ("b.wav", A), ("b.txt", "1"))}
+    rows, _ = attempt(plain, bucket, "w.tar", "main", on_progress=lambda _: bucket.put(other))
+    assert not [row for row in rows.values() if row["payload"] != {"1": A, "2": B}[row["txt"]]]

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import errno
 import os
+import tarfile
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -41,6 +42,9 @@ class Mirror:
         """The files that are no mere holes, each with whether it is whole."""
         self.unplaced: dict[str, None] = {}
         """The objects whose keys cannot be paths, and that nothing has read."""
+        self.skipped: dict[str, list[str]] = {}
+        """By folder, what `--skip` kept out of it but audio. A reader may still ask for those by name."""
+        self._skipped_folders: set[str] = set()
         self._folder: tempfile.TemporaryDirectory[str] | None = None
         self._top = "\0"
         self._sizes = Lookup()  # of all that any listing gave
@@ -109,11 +113,19 @@ class Mirror:
 
     def show(self, folder: str) -> None:
         """Gives it its entries, as holes and empty folders."""
-        if folder not in self._shown and not self._is_named(folder):
+        is_whole = self._is_named(folder) and self._skipped_folders.isdisjoint(_folders_of(folder))
+        if folder not in self._shown and not is_whole:
             for url, size in sorted(self._list(folder, "/"), key=lambda each: not each[0].endswith("/")):
                 if not os.path.lexists(self.path(url)):
                     self.make(url, size)
             self._shown.add(folder)
+
+    def skip(self, url: str) -> None:
+        if url not in self._skipped_folders and not is_audio_file(url):
+            folder = url.rstrip("/").rpartition("/")[0]
+            self.skipped.setdefault(f"{folder}/", []).append(url[len(folder) + 1 :])
+        if url.endswith("/"):
+            self._skipped_folders.add(url)
 
     def make(self, url: str, size: int) -> bool:
         """A hole or a folder. False if its key cannot be a path."""
@@ -201,8 +213,21 @@ def read(path: str, offset: int, size: int) -> bytes:
     assert found
     found[0].unplaced.pop(url := found[1], None)
     try:
-        return get(url, offset, size)
+        # With no ETag, only the header before a member shows that the tar is still the one that was listed.
+        header = b"" if versions.is_noted(url, "tag") else _tar_header(found[0], path, offset)
+        if not (data := get(url, offset - len(header), len(header) + size)).startswith(header):
+            raise versions.changed(url)
+        return data[len(header) :]
     except (FileNotFoundError, PermissionError) as error:
         raise BadRow(f"cannot read {url}: {error}") from None
     except OSError as error:
         raise versions.unreadable(url, error) from None
+
+
+def _tar_header(held: Mirror, path: str, offset: int) -> bytes:
+    """The mirror's copy of that of the member which starts there, if one does."""
+    if offset < tarfile.BLOCKSIZE or (path := os.path.normpath(path)) not in held.copied:
+        return b""
+    with open(path, "rb") as file:
+        block = os.pread(file.fileno(), tarfile.BLOCKSIZE, offset - tarfile.BLOCKSIZE)
+    return block if block[257:262] == b"ustar" else b""

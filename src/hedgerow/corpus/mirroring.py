@@ -37,16 +37,19 @@ def fill(mirror: Mirror, patterns: Collection[str], options: Options) -> None:
             top = Path(mirror.path(named))
             skipping = replace(options, skip=tree.anchored(options.skip, [top, top.parent]))
             for url, size in _needed(mirror, named):
-                if not (options.skip and _is_skipped(Path(mirror.path(url)), top, skipping)):
+                if options.skip and (skipped := _skipped(path := Path(mirror.path(url)), top, skipping)):
+                    mirror.skip(url if skipped == path else f"{mirror.url(str(skipped))}/")
+                else:
                     sizes[url] = size
         _make(mirror, sizes)
     except OSError as error:
         raise InvalidInput(mirror.shown(f"cannot read the corpus in its bucket: {error}")) from None
 
 
-def _is_skipped(path: Path, named: Path, options: Options) -> bool:
-    below = (each for each in (path, *path.parents) if not named.is_relative_to(each))
-    return any(tree.is_skipped(each.parent, each.name, options) for each in below)
+def _skipped(path: Path, named: Path, options: Options) -> Path | None:
+    """The highest folder above it that the user skips, or else itself, if it is skipped."""
+    below = (each for each in (*reversed(path.parents), path) if not named.is_relative_to(each))
+    return next((each for each in below if tree.is_skipped(each.parent, each.name, options)), None)
 
 
 def _make(mirror: Mirror, sizes: dict[str, int]) -> None:

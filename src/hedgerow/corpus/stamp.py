@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from hedgerow.corpus import text
+from hedgerow.corpus import text, tree
 from hedgerow.corpus.json_values import has_permutation
 from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id, take_id
 
@@ -69,6 +69,7 @@ class Stamp:
 
     @classmethod
     def beside(cls, manifest: Path, reading: Reading) -> Stamp | None:
+        tree.unskip(manifest.parent, file_name(manifest.name).__eq__)
         if not (file := manifest.with_name(file_name(manifest.name))).is_file():
             return None
         if stamp := cls.decode(file.read_bytes(), manifest):

@@ -5,9 +5,10 @@ from __future__ import annotations
 import glob
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
+from functools import cache
 from pathlib import Path
 
 from hedgerow.corpus import mirror, versions
@@ -61,6 +62,20 @@ def fetch(path: str | Path) -> None:
         with _asking(url):
             if held.make(url, size := held.size(url) or 0):
                 held.fill((url, size))
+
+
+def unskip(folder: Path, is_wanted: Callable[[str], object]) -> None:
+    """For a reader that looks for what goes with its manifest. As on a disk, `--skip` hides none of that."""
+    if not (found := mirror.of(folder)):
+        return
+    for name in found[0].skipped.get(f"{found[1]}/", ()):
+        if not is_wanted(name.rstrip("/")):
+            continue
+        if name.endswith("/"):
+            found[0].make(f"{found[1]}/{name}", 0)
+            show(folder / name)
+        else:
+            fetch(folder / name)
 
 
 @contextmanager
@@ -122,10 +137,11 @@ def require_finished(folder: Path) -> None:
 
 def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
-    folders = {Path(os.path.abspath(file)).parent for file in files}
+    folders = {Path(os.path.abspath(file)).parent: file for file in files}
     # A table's log lies just above its partitions.
-    above = folders.union(*(each.parents for each in folders))
+    above = set(folders).union(*(each.parents for each in folders))
     roots = {each.parent for each in above if "=" in each.name and "=" not in each.parent.name}
+    marked = cache(lambda: set(map(_log_by_marks, folders.values())))
     for folder in sorted(above):
         for name, (kind, pattern, usual) in _TABLE_LOGS.items():
             if is_skipped(folder, name, options):
@@ -139,12 +155,31 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
             if (
                 is_log is None
                 and is_likely
-                and (exists(f"{folder / name}/") or (name == "_delta_log" and folder in roots))
+                and (
+                    exists(f"{folder / name}/")
+                    or (name == "_delta_log" and folder in roots)
+                    or name in marked()
+                )
             ):
                 raise InvalidInput(
                     f"{folder} may be a table of {kind}, whose files may hold deleted rows, and {name} in it may "
                     f"not be listed; allow that, or to read every file, use --skip {name}"
                 )
+
+
+def _log_by_marks(file: Path) -> str | None:
+    """Hudi adds columns to its files. Iceberg numbers theirs, as Delta Lake does once it has renamed one."""
+    import pyarrow.parquet as pq
+
+    try:
+        schema = versions.patiently(file, lambda: pq.read_schema(file))
+    except (OSError, ValueError):  # Reading its rows will say what is wrong.
+        return None
+    if "_hoodie_commit_time" in schema.names:
+        return ".hoodie"
+    if not all(b"PARQUET:field_id" in (field.metadata or ()) for field in schema):
+        return None
+    return "metadata" if "data" in Path(os.path.abspath(file)).parts else "_delta_log"
 
 
 def _is_log(folder: Path, pattern: str, usual: list[str]) -> bool | None:
@@ -169,10 +204,11 @@ def _can_be_found(path: Path) -> bool:
 
 
 def names_in(folder: Path) -> list[str]:
-    """Of a folder outside the corpus, which may be absent or someone else's."""
+    """Of a folder outside the corpus, which may be absent or someone else's. Skipped files are among them."""
+    skipped = found[0].skipped.get(f"{found[1]}/", []) if (found := mirror.of(folder)) else []
     with suppress(OSError):
         show(folder)
-        return versions.patiently(folder, lambda: os.listdir(folder))
+        return list(dict.fromkeys([*versions.patiently(folder, lambda: os.listdir(folder)), *skipped]))
     return []
 
 
@@ -218,6 +254,7 @@ def stem(path: str) -> str:
 
 def named(folder: Path, *names: str) -> Path:
     """The entry that has the first of these names, in any case. If none has, where the first would be."""
+    unskip(folder, lambda name: name.lower() in map(str.lower, names))
     if os.path.exists(folder / names[0]) or not folder.is_dir():
         return folder / names[0]
     present = {name.lower(): name for name in sorted(os.listdir(folder))}

@@ -50,6 +50,10 @@ def note(source: str, version: str, sign: str = "") -> bool:
     return seen.versions.add(key := sign + ascii(source), version) or bool(seen.versions.get(key) == version)
 
 
+def is_noted(source: str, sign: str) -> bool:
+    return bool((seen := _seen.get()) and seen.versions.get(sign + ascii(source)))
+
+
 def require(source: str, version: str, sign: str = "") -> None:
     if not note(source, version, sign):
         raise changed(source)

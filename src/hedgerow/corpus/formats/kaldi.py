@@ -78,6 +78,7 @@ def files_of(member: Path) -> dict[str, Path]:
     found = {name: tree.named(folder, name, f"{name}.txt", f"{name}.gz") for name in FILES}
     if is_other_list(member.name):
         found["wav.scp"], added = member, _words(member.name) - {"wav", "audio", "scp"}
+        tree.unskip(folder, lambda name: _words(name) - added <= {*FILES})
         for file in sorted(folder.iterdir()):
             found |= {name: file for name in FILES[1:] if _words(file.name) == {name, *added}}
     return {name: file for name, file in found.items() if file.is_file()}
