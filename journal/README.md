@@ -176,6 +176,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | Stands |
 | [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands |
 | [one-clock-for-audio](one-clock-for-audio.md) | Lengths and parts go by decoding from the start. | Stands |
+| [times-that-nothing-recorded](times-that-nothing-recorded.md) | Where no key says that a row's times cut its clip, its file and its numbers do. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 | [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
 | [links](links.md) | Clients fetch linked audio, and absorbed bytes are rows of a hidden branch. | Stands |

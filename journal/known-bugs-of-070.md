@@ -56,7 +56,7 @@ Models that had written none of the code listed these, under the labels below. A
 | W13 | Two equal additions count as one | Fixed | `test_the_same_count_of_nodes_is_refused_beside_a_running_command_and_resumes_an_interrupted_one`, `test_retiring_a_successor_that_has_not_come_says_what_is_left_to_do` |
 | W14 | A rebuild skips a holder that is copying | Fixed | `test_rebuilding_copies.py` |
 | W15 | A detach on a subset keeps no other rows' values out | Allowed | `undoing.md`: it takes the values that the branch has. `test_a_detach_keeps_out_just_what_the_branch_had_until_it_is_reverted` |
-| W16 | A table changes the times of a clip of 0.6.0 | Open | `test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio`† |
+| W16 | A table changes the times of a clip of 0.6.0 | Fixed in part | `test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio`. A start beside a duration [cannot be known](times-that-nothing-recorded.md): `test_so_does_the_start_of_one_that_0_6_cut_by_a_duration`† |
 | W17 | An export overrules an edit of `supervisions` | Fixed | `test_an_edit_of_the_supervisions_alone_is_exported` |
 | W18 | Lightning obeys a stale `seek` | Fixed in part | `test_a_seek_that_is_left_from_the_last_epoch_is_refused`. The skipped `on_train_epoch_end`, and other versions of Lightning, were not tried. |
 | W19 | `unchanged` depends on the order of writes | Allowed | [Each count is true](leads-merges.md) by `concepts.md`: `test_counts_of_raced_merges.py`. |
@@ -179,8 +179,8 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
 | A node whose folder is copied and later deleted needs a restart | None, since [that is all that a move does](moves-and-deletions.md) |
 | After all nodes restart, writes wait for helpers that are still starting | `test_after_a_restart_a_write_waits_for_no_machine_but_one_holder`† |
-| A table's log may be neither listed nor read | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
-| A source changes with no sign | `test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio`† |
+| A table of plain Parquet, whose log may be neither listed nor read, [cannot be known](bugs/log_that_could_not_be_listed_was_taken_for_none.md) | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
+| A change of audio alone, with no sign, [cannot be known](bugs/tar_is_replaced_with_no_sign.md) | `test_nor_does_one_whose_headers_stay_too`† |
 | A `seek` is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_is_refused_with_a_checkpoint_of_0_7`† |
 
 ## Checks that are still owed
