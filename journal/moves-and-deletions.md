@@ -10,9 +10,9 @@ Only the first and the last option were built.
 | Restart by itself | Nodes that are moved in turn would each catch up in the old place, and later start on the copies. |
 | The access time of a file | `noatime` and cloned files hide a copy. |
 | A lease on a file | It delays or fails the reader. |
-| **Watch `lock` for being opened** | No process of the node opens it twice, and neither do `rm`, `ls` or `du`. Every copy does, since it has one byte and is new at each start. |
+| **Watch `lock` for being opened** | No process of the node opens it twice, and neither do `rm`, `ls` or `du`. A copy does, since it has one byte and is new at each start. One by hard links leaves it another name instead, which we overlooked at first. |
 
-So a folder has moved if `lock` was opened and is gone. The node's processes see it go by a link in `/proc`, which they read before they sync a folder or acknowledge a batch. They then wait up to 2 s for the supervisor to judge, and to point the link at the new folder, or away.
+So a folder has moved if `lock` is gone, and was opened or has another name. The node's processes see it go by a link in `/proc`, which they read before they sync a folder or acknowledge a batch. They then wait up to 2 s for the supervisor to judge, and to point the link at the new folder, or away.
 At first the supervisor killed them instead, once it had seen the move. That left a fifth of a second in which commits were still confirmed.
 
 **Its cost.** A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or along with its secrets, or with no inotify instance left.

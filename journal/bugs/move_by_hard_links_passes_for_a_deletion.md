@@ -6,6 +6,6 @@
 
 **Cause.** A hard link opens no file, so `Anchor` sees no copy, and lets the node make its folder again.
 
-**Fix.** None yet.
+**Fix.** A `lock` that is deleted, and still has another name, counts as copied.
 
-**Test.** [The script](scripts/move_by_hard_links_passes_for_a_deletion.py).
+**Test.** `test_nothing_becomes_durable_in_a_data_folder_that_was_made_again`, and [the script](scripts/move_by_hard_links_passes_for_a_deletion.py).

@@ -58,7 +58,7 @@ def assert_needs_a_restart(data, anchor):
 
 
 @pytest.mark.parametrize("deletions", [0, 2])
-@pytest.mark.parametrize("move", ["cp -a data new", "tar cf new data", "mv data new"])
+@pytest.mark.parametrize("move", ["cp -a data new", "cp -al data new", "tar cf new data", "mv data new"])
 def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data, lock, anchor, move, deletions):
     for _ in range(deletions):
         shutil.rmtree(data)

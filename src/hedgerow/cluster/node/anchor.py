@@ -9,6 +9,7 @@ The processes read a link in `/proc`. It leads to the bait, or while there is no
 import asyncio
 import ctypes
 import os
+import stat
 import struct
 import weakref
 from contextlib import suppress
@@ -58,7 +59,7 @@ class Anchor:
                 self._link.point_at(self._place)
 
     def _may_have_moved(self) -> bool:
-        if self._openings.are_any() or self.waiting_for:
+        if self._openings.are_any() or self._link.has_other_names() or self.waiting_for:
             return True
         return self._folder.read() != self._place and not (self._sees_copies and self._secrets.exists())
 
@@ -80,6 +81,10 @@ class _Link:
 
     def read(self) -> str:
         return os.readlink(self.path)
+
+    def has_other_names(self) -> bool:
+        """For a file that was deleted. A copy by hard links opens none."""
+        return stat.S_ISREG((it := os.fstat(self._descriptor)).st_mode) and it.st_nlink > 0
 
     def point_at(self, target: str | Path) -> None:
         descriptor = os.open(target, os.O_PATH)
