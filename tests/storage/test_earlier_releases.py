@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 
+from hedgerow.errors import Unavailable
 from hedgerow.storage import mounts
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
@@ -67,20 +68,37 @@ OLD_PROCESS = """
 import sqlite3, sys
 db = sqlite3.connect(sys.argv[1], isolation_level=None)
 db.executescript(sys.argv[2])
+db.execute("INSERT INTO steps VALUES ('before')")
+if sys.argv[3] == "False":
+    open(sys.argv[1]).close()  # That ends its locks.
 input("ready\\n")
-db.execute("UPDATE clock SET revision = revision + 1")
+db.execute("INSERT INTO steps VALUES ('late')")
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads no page again that it has cached")
-def test_so_does_one_on_another_host_which_shares_no_memory_with_it(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "shares_locks",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows it")
+        ),
+    ],
+)
+def test_so_does_one_on_another_host_which_shares_no_memory_with_it(tmp_path, monkeypatch, shares_locks):
+    """Or else this release does not write until that process has ended."""
     monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
-    command = [sys.executable, "-c", OLD_PROCESS, tmp_path / "refs.sqlite", SCHEMA]
+    command = [sys.executable, "-c", OLD_PROCESS, tmp_path / "refs.sqlite", SCHEMA, str(shares_locks)]
+    refs = SqliteRefs(tmp_path / "refs.sqlite")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
         old.stdout.readline()
         (tmp_path / "refs.sqlite-shm").unlink()
-        refs = SqliteRefs(tmp_path / "refs.sqlite")
-        asyncio.run(refs.commit({}, {"new": b""}))
-        refs.disconnect()
-        old.communicate(b"\n")
-    assert old.returncode
+        try:
+            asyncio.run(refs.commit({}, {"early": b""}))
+        except Unavailable as refusal:
+            assert "an earlier release" in str(refusal) and not (tmp_path / "refs.turns").exists()
+        old.communicate(b"\n", 60)
+    asyncio.run(refs.commit({}, {"new": b""}))
+    before, late = asyncio.run(refs.get("before", "late"))
+    refs.disconnect()
+    assert before and (late or old.returncode)

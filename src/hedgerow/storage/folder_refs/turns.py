@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hedgerow.errors import Unavailable, WrongStore
-from hedgerow.storage import rights
+from hedgerow.storage import byte_locks, rights
 from hedgerow.storage.folder_refs import sqlite_commits
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.mounts import forget_names, is_local, refresh
@@ -123,6 +123,11 @@ class Turns:
         """Start a generation of ours. `copy` is given the old main file and the new, and makes that durable."""
         if time.monotonic() - self._seen_since < TURN_SECONDS:
             raise Passing(self._root)
+        if not (turn.number or self.is_local) and self._is_open_in_an_earlier_release(revision):
+            raise Unavailable(
+                f"{self._root} is from an earlier release, and another program has it open, "
+                "perhaps on another host. End that program first"
+            )
         if not turn.is_closed:
             turn = self._pass_on(turn, turn.generation, is_closed=True)
         new = self._folder / f"{turn.number + 1}-{self._view()}-{os.urandom(8).hex()}"
@@ -194,6 +199,15 @@ class Turns:
             draft.rename(self._folder)
         finally:
             shutil.rmtree(draft, ignore_errors=True)
+
+    def _is_open_in_an_earlier_release(self, revision: Callable[[Path], int]) -> bool:
+        """Nothing that we write can stop 0.3.0 on another host. But its lock shows, if the hosts share locks."""
+        with suppress(OSError, sqlite3.Error, Unavailable):  # Another host may be moving the refs.
+            if self._root.exists() and revision(self._root):
+                with self._root.open("r+b") as file:
+                    is_fenced = layout.is_fenced(file.read(layout.MAIN_HEADER_BYTES))
+                    return not is_fenced and bool(byte_locks.held(file.fileno(), layout.MAIN_USERS))
+        return False
 
     def _shut_out_earlier_releases(self) -> None:
         """They acknowledge no write once their file in that folder is gone, and can take no turn at a plain file."""
