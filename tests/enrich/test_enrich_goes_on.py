@@ -4,6 +4,7 @@ import ctypes
 import subprocess
 import sys
 import threading
+import warnings
 from functools import partial
 
 import numpy as np
@@ -179,3 +180,22 @@ def test_a_fn_that_refuses_any_sample_that_it_has_had_loses_no_sound_one(store, 
     done = subprocess.run([sys.executable, *arguments], capture_output=True, text=True, **how)
     assert missing(store, n.main) == ids(1, bad)
     assert bad == 23 or "A worker died" not in done.stderr
+
+
+@pytest.mark.parametrize(("count", "bad"), [(200, {70}), (200, {0, 199}), (20, {9, 10})])
+def test_reruns_get_past_samples_that_spoil_their_process(store, n, count, bad):
+    def run():
+        has_met = False
+
+        def fn(rows):
+            nonlocal has_met
+            if has_met := has_met or bool(bad.intersection(rows["x"].to_pylist())):
+                raise RuntimeError("device-side assert")
+            return double(rows)
+
+        with pytest.raises(EnrichmentFailed), warnings.catch_warnings(action="ignore"):
+            store.enrich(n.main, "p", ["y"], fn, batch_size=16)
+        return count - store.snapshot(n.main).keys().get("p/y", 0)
+
+    load(store, n.main, count)
+    assert any(run() == len(bad) for _ in range(8 * len(bad)))

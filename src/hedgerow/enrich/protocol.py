@@ -130,6 +130,8 @@ class Done(msgspec.Struct, frozen=True, array_like=True):
     """Where the next page of stale rows starts."""
     unread: Samples | None = None
     """Those whose linked audio this worker could not read."""
+    last: list[tuple[int, Samples]] = []
+    """What a survey found that may spoil a worker. It is done after all else, and the lowest number last."""
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
@@ -288,12 +290,15 @@ class GetStops(Request[list[str]], frozen=True):
 
 
 class NoteStop(Request[None], frozen=True):
-    """Notes that a worker stopped early, with no sample on which to test its `fn`. A rerun then goes further."""
+    """Notes that a worker stopped early. A rerun then goes further."""
 
     cost = Cost("ref", LISTS_BYTES)
     job: Job
     error: Annotated[str, msgspec.Meta(max_length=MAX_ERROR_NAME)] | None
-    """The name of the class of what `fn` raised. None forgets them all, for a run that has tried every sample."""
+    """The name of the class of what `fn` raised, or where it ceased to work.
+
+    None forgets them all, for a run that has tried every sample.
+    """
 
     @property
     def access(self) -> Access:

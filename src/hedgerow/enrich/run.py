@@ -74,6 +74,7 @@ class Run:
         self._surveys: list[Survey] = []
         self._ready: deque[Batch] = deque()
         self._ready_rows = 0
+        self._last: list[tuple[int, Samples]] = []
         self._foreign: list[tuple[int, int, int]] = []
         """The first address, last address and id of each foreign lease, in order."""
         self._blocked: dict[int, list[Batch]] = {}
@@ -166,6 +167,7 @@ class Run:
     def _finish(self, task: Task, done: Done, worker: str) -> None:
         if isinstance(task, Survey):
             self._unfound -= done.gaps
+            self._last = sorted(self._last + done.last, key=lambda each: each[0]) if done.last else self._last
             if done.rest is not None:
                 self._surveys.append(replace(task, id=self._new_id(), start=done.rest))
         elif task.foreign:
@@ -235,7 +237,7 @@ class Run:
         return not current
 
     def _has_work(self) -> bool:
-        return bool(self._can_survey() or self._leased or self._ready or self._blocked) or any(
+        return bool(self._can_survey() or self._leased or self._ready or self._blocked or self._last) or any(
             self._dead_links.await_a_try(name) for name, it in self._workers.items() if not it.verdict
         )
 
@@ -248,6 +250,8 @@ class Run:
     def _grant(self, worker: _Worker, message: Sync) -> Task | None:
         if _holds_a_suspect(worker):
             return None
+        if self._last and not (self._ready_rows or self._can_survey() or self._surveying):
+            self._push(Batch(self._new_id(), self._last.pop()[1]))
         scarce = self._ready_rows <= (len(self._workers) - 1) * message.batch_size
         task: Task | None = None
         if scarce and self._can_survey() and self._surveying < SURVEYS_AT_ONCE:

@@ -21,7 +21,7 @@ from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.api.report import EnrichmentReport
-from hedgerow.client.enrich import key_types
+from hedgerow.client.enrich import key_types, suspects
 from hedgerow.client.enrich.compute import PROBES, Computed, Computer
 from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
@@ -111,11 +111,14 @@ class _Worker:
                 )
         self._tested = self._filter.columns if self._filter else []
         self._inputs = list(dict.fromkeys(self._columns + self._tested))
+        self._stops = self._session.call(protocol.GetStops(job))
+        self._suspect: I64 | None = None
+        """The batch in which `fn` began to fail, if it has not worked since."""
         self._computer = Computer(
             lambda rows: key_types.with_own_integers(order.fn(rows), order.key_types),
             job.keys,
             self._managed,
-            self._session.call(protocol.GetStops(job)),
+            self._stops,
             order.on_spoiled is not None,
         )
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
@@ -130,13 +133,25 @@ class _Worker:
                 self._link.stop()
         verdict = self._link.verdict
         report = EnrichmentReport(self._computed, self._committed, verdict.skipped if verdict else 0)
-        if verdict and not self._computer.broken:
-            with suppress(Unavailable):
-                self._session.call(protocol.NoteStop(self._job, None))
+        with suppress(Unavailable, NotFound):
+            self._note_end(bool(verdict) and not self._computer.broken)
         if self._link.has_ended_pass:
             self._check()
         self._raise_failures(report)
         return report
+
+    def _note_end(self, has_tried_all: bool) -> None:
+        """Only the command can replace a spoiled worker. A run may also end before enough have failed to stop it."""
+        computer, notes = self._computer, list[str | None]([None] * has_tried_all)
+        may_be_spoiled = len(computer.streak) > 1 and not (self._order.on_spoiled or computer.stopping)
+        if (
+            may_be_spoiled
+            and self._suspect is not None
+            and (computer.broken or not computer.works_on_a_success())
+        ):
+            notes += [*suspects.among(self._stops) * has_tried_all, suspects.note(self._suspect)]
+        for each in notes:
+            self._session.call(protocol.NoteStop(self._job, each))
 
     def _check(self) -> None:
         """Search for stale values once more. The store notes the result, so no later search goes over this run."""
@@ -161,6 +176,8 @@ class _Worker:
             result = key_types.joined(
                 self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
             )
+            if computed.parts or self._suspect is None:
+                self._suspect = loaded.addresses if self._computer.streak else None
             self._computed += len(result)
             self._order.progress(len(result), 0)
             pool.submit(self._save, loaded, computed, result).result()  # Signals land here, and not in it.
@@ -178,7 +195,8 @@ class _Worker:
         while task := self._link.take(elsewhere=self._is_in_doubt()):
             if isinstance(outcome := self._computer.beside(partial(self._begin, task)), _Loaded):
                 return outcome
-            self._link.finish(outcome)
+            is_search = isinstance(task, Survey) and not task.recounts
+            self._link.finish(suspects.put_off(outcome, self._stops) if is_search else outcome)
         return None
 
     def _begin(self, task: protocol.Task) -> _Loaded | Done:

@@ -24,7 +24,7 @@ from hedgerow.format.claims import I64, claimed_addresses, distinct
 from hedgerow.service.handlers.reading import version_at
 from hedgerow.service.registry import handler
 
-_MOST_STOPS = 16
+_MOST_STOPS = 256
 
 
 @handler
