@@ -6,6 +6,6 @@
 
 **Cause.** `_verdict` lets the column count as soon as it has changed since the supervisions did. It does not ask whether the column still has a word that they lost.
 
-**Fix.** None yet.
+**Fix.** The row is left out and named if the column still has a word that an edit took out since the two last agreed.
 
-**Test.** `scripts/correction_of_text_undoes_an_earlier_edit_of_supervisions.py`.
+**Test.** `test_a_row_is_named_if_each_side_has_what_the_other_lost`, in both orders.

@@ -133,10 +133,11 @@ def test_each_row_has_its_own_side(lab, export):
     assert sorted(texts(rows)) == ["name a", "name b", "name d", "name f", "plain", "plain"]
 
 
-def test_a_row_is_named_if_each_side_has_what_the_other_lost(lab, export):
+@pytest.mark.parametrize("changes", [(correct, edit), (edit, correct)])
+def test_a_row_is_named_if_each_side_has_what_the_other_lost(lab, export, changes):
     store = load(lab, a="Zelda met Link", b="plain")
-    correct(store, "[name] met Link")
-    edit(store, "Zelda met [name]")
+    for change, text in zip(changes, ["[name] met Link", "Zelda met [name]"], strict=True):
+        change(store, text)
     rows, report = export(store)
     assert texts(rows) == ["plain"]
     assert [each.id for each in report.problems] == ["a"] and (report.added, report.done) == (1, 2)

@@ -40,7 +40,7 @@ class Cut(NamedTuple):
     edited: Sequence[str] = ()
     """The columns that follow an edit of the supervisions."""
     unclear: Sequence[str] = ()
-    """Those that have a word which such an edit replaced, while the supervisions have one that the column lost."""
+    """Those that were corrected too, and still have a word which such an edit replaced."""
     replaced: Sequence[str] = ()
     """The fields that went for their replaced words: `alignment`, and each `custom.NAME`."""
 
@@ -205,6 +205,20 @@ def _words_of(row: dict[str, Any]) -> list[Any]:
 
 
 def _verdict(name: str, cell: str | None, said: str | None, pasts: list[_Past]) -> str:
+    """A later correction of the column counts, unless it has kept a word that an edit took out."""
+    if found := _of_edit(name, cell, said, pasts):
+        return found
+    kept = words_in(cell) - words_in(said)
+    for at, each in reversed([(at, each) for at, each in enumerate(pasts) if each.said]):
+        column, then = each.columns[name], each.said[name]
+        if column == then:
+            break
+        if kept & words_in(column) - words_in(then) and _of_edit(name, column, then, pasts[: at + 1]):
+            return "unclear"
+    return ""
+
+
+def _of_edit(name: str, cell: str | None, said: str | None, pasts: list[_Past]) -> str:
     """The supervisions were edited if their words first came in a write that left the column as it was."""
     first = next((at for at, each in enumerate(pasts) if each.said and each.said[name] == said), None)
     if first is None or pasts[first].columns[name] != cell:
