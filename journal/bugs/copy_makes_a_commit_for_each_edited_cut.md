@@ -6,6 +6,6 @@
 
 **Cause.** `with_messages` starts a new write wherever the next row has another verdict.
 
-**Fix.** None yet.
+**Fix.** A message gives one verdict for each column, and a hash of 48 bits for each row that has another. A write is parted only after 128 of those.
 
-**Test.** `scripts/copy_makes_a_commit_for_each_edited_cut.py`.
+**Test.** `test_a_copy_says_that_of_many_rows_in_each_write`.

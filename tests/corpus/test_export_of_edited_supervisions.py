@@ -143,6 +143,20 @@ def test_a_row_is_named_if_each_side_has_what_the_other_lost(lab, export, change
     assert [each.id for each in report.problems] == ["a"] and (report.added, report.done) == (1, 2)
 
 
+def test_a_copy_says_that_of_many_rows_in_each_write(lab, tmp_path):
+    store, ids = load(lab, **{f"s{at:03}": "Zelda" for at in range(400)}), [f"s{at:03}" for at in range(400)]
+    stored = store.snapshot("main").get(ids, ["id", "text", "supervisions"])
+    for at, row in enumerate(rows := stored.to_pylist()):
+        (row["supervisions"][0] if at % 2 else row)["text"] = row["id"]
+    store.branch("main").import_rows(stored.from_pylist(rows, stored.schema), replace=True)
+    store.pin("main", "v1")
+    export_snapshot(
+        store.copy("v1", other := hedgerow.connect(tmp_path / "other")), tmp_path / "out", "parquet"
+    )
+    assert texts(pq.read_table(tmp_path / "out/part-00000.parquet").to_pylist()) == ids
+    assert len(list(other.log("v1"))) < 10
+
+
 def test_alignments_of_the_words_that_stand_are_kept(lab, export):
     store = load(lab, a="Zelda|good day")
     edit(store, "hello", alignment=json.dumps(aligned("hello")))

@@ -79,7 +79,7 @@ class Held:
             for id, row in rows.items()
             if cuts.are_lhotses(row.get("supervisions"))
         }
-        found = {id: cut for id, cut in found.items() if cut.differs()}
+        found = {id: cut for id, cut in found.items() if cut.differing()}
         return cuts.settled(found, self._snapshot.session, self._snapshot.id) if found else {}
 
     def payloads(self, ids: Collection[str]) -> dict[str, bytes]:

@@ -4,12 +4,15 @@ A copy carries none of those, so the message of each of its writes says what its
 """
 
 import json
+from base64 import b64encode
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from typing import Any, NamedTuple
 
+import msgspec
 import pyarrow as pa
+from blake3 import blake3
 
 from hedgerow.client.reading.replaced_words import (
     COPIED,
@@ -27,7 +30,8 @@ Supervisions = list[dict[str, Any]]
 OTHER_FIELDS = "channel", "alignment", "custom"
 """Those that a supervision may omit, beside its words."""
 _FOUND = ", with cuts "
-_MOST_NAMED_CHARACTERS = 300
+_MOST_NAMED_BYTES = 300
+_MOST_EXCEPTIONS = 128
 _ANY = "*"
 
 
@@ -44,19 +48,51 @@ class Cut(NamedTuple):
     replaced: Sequence[str] = ()
     """The fields that went for their replaced words: `alignment`, and each `custom.NAME`."""
 
-    def differs(self) -> bool:
-        return not self.columns.items() <= said_columns(self.supervisions).items()
+    def differing(self) -> list[str]:
+        said = said_columns(self.supervisions)
+        return [name for name, cell in self.columns.items() if cell != said[name]]
 
     def refusal(self) -> str:
         return f"its {self.unclear[0]!r} and its supervisions were each corrected alone; make them agree"
+
+
+class _Sent(msgspec.Struct):
+    """What the sender of a copy found in the rows of one write."""
+
+    verdicts: dict[str, str] = {}
+    """For each column that differs from the supervisions in some of them."""
+    exceptions: set[str] = set()
+    """A hash of each id, column and verdict that is another."""
+    replaced: set[str] = set()
+
+    def note(self, id: str, differing: list[str], cut: Cut) -> None:
+        self.replaced.update(cut.replaced)
+        for name in differing:
+            verdict = "edited" if name in cut.edited else "unclear" if name in cut.unclear else ""
+            if self.verdicts.setdefault(name, verdict) != verdict:
+                self.exceptions.add(_hashed(id, name, verdict))
+
+    def verdict(self, id: str, name: str) -> str:
+        own = (each for each in ("edited", "unclear", "") if _hashed(id, name, each) in self.exceptions)
+        return next(own, self.verdicts.get(name, ""))
+
+    def added_to(self, message: str) -> str:
+        if not (self.verdicts or self.replaced):
+            return message
+        is_long = len(msgspec.json.encode(self.replaced)) > _MOST_NAMED_BYTES
+        sent = _Sent(self.verdicts, self.exceptions, {_ANY} if is_long else self.replaced)
+        pin, comma, rest = message.partition(", ")
+        return pin + _FOUND + msgspec.json.encode(sent, order="deterministic").decode() + comma + rest
 
 
 class _Past(NamedTuple):
     columns: dict[str, Any]
     supervisions: Supervisions
     said: dict[str, Any]
-    sent: dict[str, Any] | None
-    """What the copy that wrote it found."""
+    sent: _Sent | None
+
+    def as_sent(self, name: str) -> str | None:
+        return self.sent and self.sent.verdict(self.columns["id"], name)
 
 
 def said_columns(supervisions: Supervisions) -> dict[str, Any]:
@@ -105,7 +141,7 @@ def among(rows: pa.Table | pa.RecordBatch) -> dict[str, Cut]:
 
 def settled(cuts: dict[str, Cut], session: Session, commit: str) -> dict[str, Cut]:
     """Those that have a history: with the columns that follow an edit, and less the fields with replaced words."""
-    asked = [id for id, cut in cuts.items() if cut.differs() or _repeats_words(cut)]
+    asked = [id for id, cut in cuts.items() if cut.differing() or _repeats_words(cut)]
     asked = [
         id
         for id, pasts in zip(asked, pasts_of(session, commit, asked), strict=True)
@@ -120,28 +156,15 @@ def settled(cuts: dict[str, Cut], session: Session, commit: str) -> dict[str, Cu
 def with_messages(
     rows: pa.Table, message: str, session: Session, commit: str
 ) -> Iterator[tuple[pa.Table, str]]:
-    """The writes of a copy. Its rows are parted where one message cannot say whose words count."""
-
-    def part(stop: int) -> tuple[pa.Table, str]:
-        named = sorted(replaced) if len(json.dumps([*replaced])) <= _MOST_NAMED_CHARACTERS else [_ANY]
-        if verdict is None and not named:
-            return rows[start:stop], message
-        said = dict(zip(["edited", "unclear"], verdict or ((), ()), strict=True)) | {"replaced": named}
-        pin, comma, rest = message.partition(", ")
-        return rows[start:stop], pin + _FOUND + json.dumps(said) + comma + rest
-
-    found = settled(cuts := among(rows), session, commit)
-    start, replaced = 0, set[str]()
-    verdict: tuple[tuple[str, ...], tuple[str, ...]] | None = None
+    """The writes of a copy. Its rows are parted where a message has no room for more exceptions."""
+    found, start, sent = settled(cuts := among(rows), session, commit), 0, _Sent()
     for at, id in enumerate(rows["id"].to_pylist() if cuts else ()):
-        if cut := found.get(id, cuts.get(id)):
-            own = (tuple(cut.edited), tuple(cut.unclear)) if cuts[id].differs() else verdict
-            if verdict not in (None, own):
-                yield part(at)
-                start, replaced = at, set()
-            verdict = own
-            replaced.update(cut.replaced)
-    yield part(len(rows))
+        if len(sent.exceptions) >= _MOST_EXCEPTIONS:
+            yield rows[start:at], sent.added_to(message)
+            start, sent = at, _Sent()
+        if id in cuts:
+            sent.note(id, cuts[id].differing(), found.get(id, cuts[id]))
+    yield rows[start:], sent.added_to(message)
 
 
 def _repeats_words(cut: Cut) -> bool:
@@ -156,12 +179,15 @@ def _past(row: dict[str, Any]) -> _Past:
 
 
 @lru_cache(64)
-def _sent(message: str | None) -> dict[str, Any] | None:
-    with suppress(ValueError, TypeError, LookupError, RecursionError):
+def _sent(message: str | None) -> _Sent | None:
+    with suppress(ValueError, RecursionError, msgspec.ValidationError):
         if message and message.startswith(COPIED):
-            found = json.JSONDecoder().raw_decode(message.partition(_FOUND)[2])[0]
-            return {name: list(found[name]) for name in ("edited", "unclear", "replaced")}
+            return msgspec.convert(json.JSONDecoder().raw_decode(message.partition(_FOUND)[2])[0], _Sent)
     return None
+
+
+def _hashed(*names: str) -> str:
+    return b64encode(blake3("\t".join(names).encode()).digest(6)).decode()
 
 
 def _settled(cut: Cut, pasts: list[_Past]) -> Cut:
@@ -170,10 +196,12 @@ def _settled(cut: Cut, pasts: list[_Past]) -> Cut:
     verdicts = {it: _verdict(it, cell, now[it], pasts) for it, cell in cut.columns.items() if cell != now[it]}
     edited, unclear = ([it for it in verdicts if verdicts[it] == kind] for kind in ("edited", "unclear"))
     columns = cut.columns | {name: now[name] for name in edited}
+    if not _repeats_words(cut):
+        return Cut(columns, cut.supervisions, cut.custom, edited, unclear)
     earlier = [one for each in pasts for one in each.supervisions]
     was = words_in([_words_of(each.columns) for each in pasts] + list(map(_words_of, earlier)))
     gone = Rewording(was, words_in([*columns.values(), *map(_words_of, cut.supervisions)]))
-    named = {field for each in pasts if each.sent for field in each.sent["replaced"]}
+    named = {field for each in pasts if each.sent for field in each.sent.replaced}
     replaced = set[str]()
 
     def trimmed(custom: str | None) -> str | None:
@@ -223,11 +251,11 @@ def _of_edit(name: str, cell: str | None, said: str | None, pasts: list[_Past]) 
     first = next((at for at, each in enumerate(pasts) if each.said and each.said[name] == said), None)
     if first is None or pasts[first].columns[name] != cell:
         return ""
-    if sent := pasts[first].sent:
-        return next((kind for kind in ("edited", "unclear") if name in sent[kind]), "")
+    if (sent := pasts[first].as_sent(name)) is not None:
+        return sent
     if not (before := [each for each in pasts[:first] if each.said and each.columns[name] == cell]):
         return ""
-    if any(each.said[name] == cell or (each.sent and name in each.sent["edited"]) for each in before):
+    if any(each.said[name] == cell or each.as_sent(name) == "edited" for each in before):
         return "edited"
     # The column was corrected alone, and then they were.
     old, column, now = words_in(before[0].said[name]), words_in(cell), words_in(said)

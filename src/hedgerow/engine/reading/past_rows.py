@@ -17,7 +17,7 @@ from hedgerow.engine.reading.ancestry import knows
 from hedgerow.errors import NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 
-_MESSAGE_CHARACTERS = 2100  # all of a copy's
+_MESSAGE_CHARACTERS = 3600  # all of a copy's
 
 
 async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: Sequence[str]) -> pa.Table:
