@@ -156,7 +156,6 @@ def test_a_replacement_is_one_revision_whether_or_not_it_is_typed(store, n, coun
         assert store.snapshot(store.merge(source, target).id).get(ids)["p/k"].to_pylist() == [[3]] * count
 
 
-@pytest.mark.xfail(strict=True, raises=Conflict, reason="a refreshed value stores only its link")
 def test_so_is_one_that_enrich_makes(tmp_path):
     def compute(branch, text, value, type):
         store.branch(branch).import_rows({"id": ["a"], "text": [text]}, replace=True)
@@ -167,4 +166,17 @@ def test_so_is_one_that_enrich_makes(tmp_path):
     compute(store.create_branch("fork", "main").name, "two", None, pa.null())
     compute("main", "two", None, pa.int64())
     compute("main", "three", 3, pa.int64())
+    assert store.merge("fork", "main").added == 0
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="a revert gives the null no type")
+def test_and_one_that_a_revert_makes(tmp_path):
+    def put(branch, value, type):
+        return store.branch(branch).attach("p", {"id": ["a"], "k": pa.array([value], type)}, replace=True)
+
+    (store := hedgerow.connect(tmp_path)).create_branch("main").import_rows({"id": ["a"]})
+    put("main", None, pa.null())
+    store.revert(put("main", 1, pa.int64()).id, store.create_branch("fork", "main").name)
+    put("main", None, pa.int64())
+    put("main", 3, pa.int64())
     assert store.merge("fork", "main").added == 0

@@ -92,7 +92,7 @@ class _Past(NamedTuple):
     sent: _Sent | None
 
     def as_sent(self, name: str) -> str | None:
-        return self.sent and self.sent.verdict(self.columns["id"], name)
+        return self.sent.verdict(self.columns["id"], name) if self.sent else None
 
 
 def said_columns(supervisions: Supervisions) -> dict[str, Any]:

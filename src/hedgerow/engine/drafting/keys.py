@@ -158,7 +158,7 @@ class _Join:
         """None if the two clash."""
         self.are_alike = values.type_name(self.ours.values.type) == values.type_name(self.theirs.values.type)
         """Whether equal values have the same name. A null type's differ from those of the types that it stands for."""
-        self.is_untyped = self.policy == "replace" and not (
+        self.is_untyped = self.policy in ("replace", "fill") and not (
             self.are_alike or self.type is None or values.type_name(self.theirs.values.type)
         )
         """Whether it replaces typed values by untyped ones. A bare link would name those unlike their twins."""
@@ -354,10 +354,12 @@ class _Join:
         return ours, theirs
 
     async def _rule(self, at: I64) -> None:
+        """The short cuts leave a fill only the values that are stale or absent."""
         sides = await self._steps(at)
+        policy: Policy = "replace" if self.policy == "fill" else self.policy
         args = (
             *sides,
-            self.policy,
+            policy,
             np.zeros(len(at), bool),
             not self.is_mended,
             self.is_untyped,
