@@ -175,8 +175,9 @@ def test_and_one_that_a_revert_makes(tmp_path):
         return store.branch(branch).attach("p", {"id": ["a"], "k": pa.array([value], type)}, replace=True)
 
     (store := hedgerow.connect(tmp_path)).create_branch("main").import_rows({"id": ["a"]})
-    put("main", None, pa.null())
-    store.revert(put("main", 1, pa.int64()).id, store.create_branch("fork", "main").name)
-    put("main", None, pa.int64())
+    store.create_branch("fork", put("main", 0, pa.int64()).id)
+    for branch, type in ("main", pa.int64()), ("fork", pa.null()):
+        put(branch, None, type)
+        store.revert(put(branch, 1, pa.int64()).id, branch)
     put("main", 3, pa.int64())
     assert store.merge("fork", "main").added == 0
