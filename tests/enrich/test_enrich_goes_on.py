@@ -136,7 +136,6 @@ def test_calls_that_time_out_while_fn_runs_end_no_run(store, n, monkeypatch):
     assert store.enrich(n.main, "p", ["y"], fn, batch_size=10).committed == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run meets that sample first")
 def test_reruns_from_python_get_past_a_sample_that_spoils_fn(embedded):
     load(embedded, "main", 100)
     for _ in range(4):
