@@ -1,4 +1,4 @@
-# A very deep Arrow expression kills the caller's process (open)
+# A very deep Arrow expression kills the caller's process
 
 **Found by** a model that tested the clients.
 
@@ -8,6 +8,8 @@
 
 **Fix.** An expression that is over 4,096 calls deep is refused before Arrow evaluates it. Some that deep did work: use `isin`.
 
-**Still open.** With a stack of 8 MiB, 60,000 crash earlier, as Arrow pickles the expression. pyarrow shows an expression's parts in no other way, so its depth cannot be known before.
+With a stack of 8 MiB, 60,000 still crashed as Arrow pickled the expression, which is the only way to see its parts. That is now done in a thread with a stack of 256 MiB, which was enough for 400,000. It costs a call with an expression up to three short threads. A filter in text starts none.
 
-**Test.** `test_a_deep_expression_is_refused` in `tests/client/test_plain_errors.py`, and the expected failure after it.
+At 200,000, Arrow crashes as Python frees the expression, whether or not hedgerow saw it.
+
+**Test.** `test_a_deep_expression_is_refused` in `tests/client/test_plain_errors.py`, and the test after it.

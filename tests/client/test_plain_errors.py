@@ -1,7 +1,6 @@
 """Unusual input ends in the right error of this package."""
 
 import operator
-import signal
 import subprocess
 import sys
 from functools import reduce
@@ -53,9 +52,5 @@ def test_a_deep_expression_is_refused(snapshot):
         snapshot.count(where=reduce(operator.or_, [pc.field("x") == n for n in range(5000)]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow overflows the stack as it pickles it")
 def test_an_expression_too_deep_for_arrow_to_show_is_refused():
-    done = subprocess.run([sys.executable, "-c", DEEP], check=False)
-    if done.returncode != -signal.SIGSEGV:
-        done.check_returncode()
-    assert done.returncode == 0
+    assert subprocess.run([sys.executable, "-c", DEEP], check=False, timeout=120).returncode == 0

@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, TypeAlias, TypeVar
 
 from hedgerow.errors import InvalidInput
+from hedgerow.util.stacks import on_a_large_stack
 
 if TYPE_CHECKING:
     from pyarrow.compute import Expression
@@ -14,9 +15,24 @@ if TYPE_CHECKING:
 Where: TypeAlias = "Expression | str"
 T = TypeVar("T")
 
+_SHALLOW_BYTES = 1 << 16
+"""An expression with a shorter pickle is too shallow to overflow a stack."""
+
 
 def as_bytes(where: object) -> bytes | None:
     """What it says now. An expression shares the memory of the caller's arrays, which may change."""
+    if where is None or isinstance(where, str):
+        return _pickled(where)
+    # Arrow recurses even to pickle one, and nothing else shows how deep it is.
+    said = on_a_large_stack(lambda: _pickled(where))
+    if said and len(said) > _SHALLOW_BYTES:
+        from hedgerow.filters.filter import Filter
+
+        on_a_large_stack(lambda: Filter(where))
+    return said
+
+
+def _pickled(where: object) -> bytes | None:
     with suppress(Exception):  # `parse` refuses whatever cannot be pickled.
         return pickle.dumps(where)
     return None
@@ -34,4 +50,5 @@ def frozen(where: T) -> T:
 def parse(where: object) -> "Filter":
     from hedgerow.filters.filter import Filter  # Imported late, since most workers never filter.
 
+    as_bytes(where)  # It refuses one that is too deep.
     return Filter(where)
