@@ -137,6 +137,21 @@ def test_two_states_with_no_place_resume_where_a_limit_ended_their_passes(pin, p
     assert_resumes(lambda *_: [Shuffled(pin), Shuffled(pin, 8)], path, limit, limit_train_batches=limit)
 
 
+@pytest.mark.parametrize("stop", [8, "end"])
+def test_a_place_that_is_a_long_shard_shortens_no_epoch(pin, path, stop):
+    class Sharded(Counting):
+        def __iter__(self):
+            rows, first = MapDataset(self.pin, ["n"]), self.state.pop("first", 0)
+            for at in range(first, 8):
+                self.state["shard"] = 2 * (at >= 2)
+                yield default_collate([rows[at]])
+
+        def load_state_dict(self, state):
+            self.state = state | {"first": state["shard"]}
+
+    assert_resumes(lambda *_: Sharded(pin), path, stop)
+
+
 def in_order(pin):
     return StatefulLoader(MapDataset(pin, ["n"]), 2)
 

@@ -72,11 +72,16 @@ def _is_still(replay: Replay, final: Frozen | None) -> bool:
 
 
 def _end_whole(replay: Replay, final: Frozen) -> None:
-    """Little or nothing was left of the old pass, so a state that gives much is that of the next."""
+    """A state that gives a whole pass is that of the next. With no length, one may be a little shorter than another."""
+    entry = replay.entry
+    if not (continued := replay.first(final)):
+        return
+    if not (entry.early and _is_like(continued, replay.first(entry.early))):
+        replay.first(final)
+        rest = (length_of(replay.track.loader) or entry.steps * 9 // 10) - 1
+        if replay.drain(rest) < rest:
+            return
     replay.load(final)
-    replay.track.begin()
-    if replay.drain(most := replay.entry.steps // 2 + 1) == most:
-        replay.load(final)
 
 
 def _end_cut(replay: Replay, final: Frozen) -> bool:
