@@ -82,7 +82,7 @@ Models that had written none of the code listed these, under the labels below. A
 | H11 | A slow removal holds up every write | Fixed in part | `test_a_slow_removal_holds_up_no_write_that_meets_no_removal`. Open for the others: `test_nor_one_that_meets_the_removal_of_another_row`†. |
 | H12 | A paused writer blocks its host | Allowed | `storage.md`: the others end at their timeout. `test_so_does_one_behind_a_paused_writer` |
 | H13 | A folder's call outlasts its timeout | Fixed in part | For `TMPDIR`: `test_so_does_a_call_that_hangs_in_another_thread`. Impossible for a page fault that holds the interpreter's lock, since no Python code can then run. |
-| H14 | A very deep expression crashes Arrow | [Open](bugs/long_arrow_expression_kills_the_callers_process.md) | `test_an_expression_too_deep_for_arrow_to_show_is_refused`† |
+| H14 | A very deep expression crashes Arrow | [Fixed](bugs/long_arrow_expression_kills_the_callers_process.md) | `test_an_expression_too_deep_for_arrow_to_show_is_refused` |
 | H15 | `gc` fails on an ext4 that root filled | Fixed in part | `test_garbage_is_freed_whoever_has_filled_an_ext4`. Open where [nothing can be lent](lent-room.md), or the loan is spent: `test_new_branches_leave_the_room_that_deletes_need`†. |
 | H16 | Only one host can collect a full shared disk | Fixed | `test_a_host_without_the_turn_collects_on_a_full_disk_however_large_the_refs` |
 | H17 | Other ways for `gc` to lack room | Fixed | Within H15's limits: `test_the_room_is_given_up_under_a_quota` (simulated), `test_so_it_is_while_another_program_takes_all_room_that_is_freed`, `test_many_programs_that_each_store_little_come_to_hold_room` |
