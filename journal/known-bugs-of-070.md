@@ -34,7 +34,7 @@ Models that had written none of the code listed these, under the labels below. A
 | D4 | A copied removal takes equal work | Fixed in part | `test_a_copied_removal_conflicts_with_equal_work_that_its_sender_never_saw`. [Open](bugs/copied_removal_takes_a_later_restore.md) for a rerun that left no later time: `test_and_with_a_rerun_that_was_merged_as_unchanged`† |
 | D5 | A cluster misses a lost pin, branch or delete | Fixed | `test_a_pin_leaves_a_mark_before_it_is_confirmed`, `test_journals_that_lack_only_a_branch_are_noticed`, and after a power cut `test_power_cuts.py`. It [costs a sync](marks-for-pins.md#in-a-cluster). |
 | D6 | Clones of a running machine share a mount | Not tried | It needs virtual machines. `storage.md` excluded it. |
-| D7 | 0.3.0 on another host deletes audio | Fixed in part | `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`. [Open](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md) until its mount shows that, and after a write by 0.4.0 to 0.7.0: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
+| D7 | 0.3.0 on another host deletes audio | Fixed in part | `test_the_first_write_stops_a_collector_of_0_3_0_that_sees_no_change_to_the_refs`. [Open](bugs/idle_process_of_030_deletes_audio_that_050_wrote.md) if the hosts share no locks, and after a write by 0.4.0 to 0.7.0: `test_so_does_one_on_another_host_which_shares_no_memory_with_it`†. |
 | D8 | A backup trusts the collector about old history | Allowed | `backup.md`: a run reads back what is new or collected, and `--verify` all. It takes a collector that errs, which was not tried. |
 | D9 | One file of a backup holds many objects | Allowed | `backup.md`, likewise. The next run mends it: `test_a_file_that_is_removed_is_made_again`. |
 | D10 | Linked audio dies with its source | Impossible | A link holds no bytes. `promises.md` said so, and `link absorb` stores them. |
@@ -165,7 +165,7 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | `a_held_hint_outlived_its_hearer` | Fixed | `test_index_shares.py` |
 | `entries_read_ahead_go_stale` | Fixed | `test_a_holder_passes_quickly_over_retries_that_were_collected_after_it_read_the_log` |
 | `holders_stay_swamped_after_a_power_cut` | Fixed in part | `test_swamped_holders.py`, and F1 |
-| `a_replacement_by_null_has_two_names` | Fixed in part | `test_a_replacement_is_one_revision_whether_or_not_it_is_typed`. Open for `enrich`, reverts and earlier releases: `test_so_is_one_that_enrich_makes`†. |
+| `a_replacement_by_null_has_two_names` | Fixed in part | `test_a_replacement_is_one_revision_whether_or_not_it_is_typed`. Open for reverts and earlier releases: `test_and_one_that_a_revert_makes`†. |
 | `waits_meant_for_one_node_were_spent_on_several` | Fixed | `test_no_call_waits_for_more_than_two_nodes_of_a_silent_minority` |
 | `sends_crept_up_to_their_limit` | Later | 0.7.0 has it too, for no known reason. [The test's limits were raised](cost-of-the-fixes-in-080.md#messages). |
 | `a_relay_dropped_copies_for_unread_fragments` | Absent, and fixed | There are no relays: `test_no_copies_are_dropped_for_fragments_that_an_earlier_try_left`. Its second half was here: `test_every_object_is_covered_again_in_rows_that_are_too_short_for_its_k_and_then_rests`. |
