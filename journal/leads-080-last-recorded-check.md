@@ -26,7 +26,7 @@ Where changes overlapped, none waited for the last to end, and machines or whole
 
 ## Leads
 
-- In the failed run, every node logged that it was whole within a minute, and the final `check` was clean. But for 240 s `status` allowed no failure, and at the end it showed nine supervisors as stopped. Their figures of use had not come within 2 s. Each such question reads the machine's whole list of processes, two callers asked without rest, and 15 nodes shared six saturated cores. With eight cores, a lighter load and a question every 3 s, the same fault took 28 s, and 76 s in a move. The first setting was not repeated.
+- In the failed run, every node logged that it was whole within a minute, and the final `check` was clean. But for 240 s `status` allowed no failure, and at the end it showed nine supervisors as stopped. Their figures of use had not come within 2 s. Each such question reads the machine's whole list of processes, two callers asked again after 0.5 and 2 s, and 15 nodes shared six saturated cores. With eight cores, a lighter load and a question every 3 s, the same fault took 28 s, and 76 s in a move. The first setting was not repeated.
 - Beside faults, one `gc` took up to 346 s, and one `check` up to 176 s.
 - By reading, a front restarts once if it first reads a member whose wall clock is over 1 s from the others', and too few others answer.
 - By reading, deleting only `lock` under a running node stops it until a restart, if any program has opened that file.
