@@ -50,4 +50,5 @@ def keep_reading(actor: Actor) -> None:
 
 def read_back(plan: Plan, client: Client) -> None:
     for trunk in _trunks(plan):
+        client.insist(Request("create", trunk, op_id=trunk))  # The load may have ended as its time began.
         client.once(Request("read", trunk))
