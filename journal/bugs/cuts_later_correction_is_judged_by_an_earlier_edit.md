@@ -1,0 +1,11 @@
+# A cut's later correction is judged by an earlier edit
+
+**Found by** a model that tested the last fixes of copies and exports.
+
+**It showed** after a cut's supervisions were edited, its `text` was made to agree, and `text` was then corrected. If that went back to the first words, every export gave the edit's words, with status 0. With other words, a store that had a copy of the edit left the row out, though the sender exported it. 0.7.0 exported the last text.
+
+**Cause.** `cuts._of_edit` looks at the first row with these supervisions, and misses a later one in which both agreed. `_verdict` asks the sender's verdict only of that first row, so a later copy's is ignored.
+
+**Fix.** None yet.
+
+**Test.** [A script](scripts/cuts_later_correction_is_judged_by_an_earlier_edit.py).
