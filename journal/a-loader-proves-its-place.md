@@ -74,8 +74,9 @@ A state may be just the epoch, or lack an order or a buffer. To refuse those bro
 | Leave the replayed pass, and begin another | Skips an epoch's order if the state is the epoch. |
 | See what the loader does with the states of the pass's end (chosen) | 21 loaders resumed at every end as if unbroken, or with whole epochs where nothing holds the order. The other did so or was refused. |
 
-A state that no batch changed is simply loaded. After a whole pass, one is the next epoch's if it begins as that from after the first batch does, or gives another whole pass. To find the latter out reads an epoch. With no length, nine tenths count as whole, so a coarse place within the first tenth is misjudged. Half was tried first, and skipped a short first shard. After a limit, a few first batches show whether a new pass starts again, goes on, or ignores the state.
-A first draft took one probe for proof of starting again, and skipped rows of a stream that had just wrapped round.
+A state that no batch changed is loaded. After a whole pass, one is the next epoch's if it begins as that from after the first batch does, or gives another whole pass. To find the latter out reads an epoch. With no length, nine tenths count as whole, so a coarse place within the first tenth is misjudged. Half was tried first, and skipped a short first shard. After a limit, a few first batches show whether a new pass starts again, goes on, or ignores the state.
+A state is refused after all if passes from it begin further on each time, since it then lacks what the loader goes on by. A first draft believed any state that never changed, and a model that ruled on the changed test showed that to skip rows.
+That draft also took one probe for proof of starting again, and skipped rows of a stream that had just wrapped round.
 
 ## The other ranks
 

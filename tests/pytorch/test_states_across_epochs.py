@@ -1,6 +1,7 @@
 """What a loader keeps from one epoch to the next outlives a resume between them."""
 
 import pickle
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -73,14 +74,42 @@ def test_however_the_checkpoint_was_saved(pin, tmp_path, how, reloads):
     assert steps(how, 3) + steps() == [[row] for row in range(1, 10)]
 
 
-def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin, path):
+@pytest.mark.parametrize("state", [lambda at: {"at": 7}, lambda at: {"at": at + 5}])
+def test_a_state_that_does_not_lead_to_where_a_limit_cut_its_pass_is_refused(pin, path, state):
     class Forgetful(Spanning):
         def state_dict(self):
-            return {"at": self.at + 5}
+            return state(self.at)
 
     fit(lambda *_: Forgetful(pin), path, "end", limit_train_batches=2)
     with pytest.raises(hedgerow.InvalidInput, match="the end of the one before"):
         fit(lambda *_: Forgetful(pin), path, limit_train_batches=2)
+
+
+@pytest.mark.parametrize("limit", [2, 3])
+def test_a_state_that_is_only_a_seed_resumes_exactly_or_is_refused(pin, path, limit):
+    class Seeded(Spanning):
+        def state_dict(self):
+            return {"seed": 0}
+
+    with pytest.raises(hedgerow.InvalidInput) if limit == 3 else nullcontext():
+        assert_resumes(lambda *_: Seeded(pin), path, "end", limit_train_batches=limit)
+
+
+@pytest.mark.parametrize("limit", [None, 2])
+def test_a_state_of_its_epoch_but_not_of_where_that_begins_is_refused(pin, path, limit):
+    class Forgetful(Sized):
+        epoch = 0
+
+        def __iter__(self):
+            self.epoch += 1
+            return super().__iter__()
+
+        def state_dict(self):
+            return {"epoch": self.epoch}
+
+    fit(lambda *_: Forgetful(pin), path, "end", limit_train_batches=limit)
+    with pytest.raises(hedgerow.InvalidInput, match="the end of the one before"):
+        fit(lambda *_: Forgetful(pin), path, limit_train_batches=limit)
 
 
 def test_another_loader_starts_afresh(pin, path):

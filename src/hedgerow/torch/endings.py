@@ -19,16 +19,17 @@ def end_pass(replay: Replay, ending: Ending) -> bool:
     """Whether that could be done."""
     (final, tail), length = ending, length_of(replay.track.loader)
     later = tail[tail.index("begin") :] if "begin" in tail else ()
-    if _is_still(replay, final):
-        replay.load(final)
-    elif replay.run():
+    still = final if _is_still(replay, final) else None
+    # Such a state may give the last batch by chance, and have moved on to another epoch.
+    if replay.run() and (not still or still.equals(replay.track.frozen())):
         later = tail
-    elif not final:
-        return False
-    elif later or (replay.entry.steps >= length if length else tail):
-        _end_whole(replay, final)
-    elif not _end_cut(replay, final):
-        return False
+    elif still:
+        if not _adopt(replay, still):
+            return False
+    else:
+        is_whole = later or (replay.entry.steps >= length if length else tail)
+        if not (final and (_end_whole if is_whole else _end_cut)(replay, final)):
+            return False
     for act in later:
         if act == "begin":
             replay.track.begin()
@@ -52,9 +53,18 @@ def end_other_pass(replay: Replay, ending: Ending, fits: bool) -> bool:
         return False
 
 
-def _keeps_something(replay: Replay) -> bool:
+def _adopt(replay: Replay, final: Frozen) -> bool:
+    """Load a state that has no place in the old pass, unless the loader goes on by something that it lacks."""
+    if _keeps_something(replay, final) or (final.equals(replay.track.frozen()) and _keeps_something(replay)):
+        return False
+    replay.track.generators.restore(replay.entry.drawn)
+    replay.load(final)
+    return True
+
+
+def _keeps_something(replay: Replay, state: Frozen | None = None) -> bool:
     """Whether pass after pass begins further on, or on other rows that no sampler chose. Chance seldom does that."""
-    firsts = (replay.first() for _ in range(_TRIAL_PASSES))
+    firsts = (replay.first(state) for _ in range(_TRIAL_PASSES))
     return all(one and other and _goes_on(one, other) for one, other in pairwise(firsts))
 
 
@@ -62,7 +72,7 @@ def _goes_on(one: Mark, other: Mark) -> bool:
     if one.places and other.places:
         then, now = (max(place.stream.epoch for place in each.places) for each in (one, other))
         return (now, _reach(other)) > (then, _reach(one))
-    return one.rows != other.rows and one.sampled == other.sampled
+    return bool(one.rows) and one.all_rows().isdisjoint(other.all_rows()) and one.sampled == other.sampled
 
 
 def _is_still(replay: Replay, final: Frozen | None) -> bool:
@@ -71,17 +81,17 @@ def _is_still(replay: Replay, final: Frozen | None) -> bool:
     return final is not None and final.equals(entry.state) and (entry.steps == 1 or final.equals(entry.early))
 
 
-def _end_whole(replay: Replay, final: Frozen) -> None:
+def _end_whole(replay: Replay, final: Frozen) -> bool:
     """A state that gives a whole pass is that of the next. With no length, one may be a little shorter than another."""
     entry = replay.entry
     if not (continued := replay.first(final)):
-        return
+        return True
     if not (entry.early and _is_like(continued, replay.first(entry.early))):
         replay.first(final)
         rest = (length_of(replay.track.loader) or entry.steps * 9 // 10) - 1
         if replay.drain(rest) < rest:
-            return
-    replay.load(final)
+            return True
+    return _adopt(replay, final)
 
 
 def _end_cut(replay: Replay, final: Frozen) -> bool:
@@ -96,11 +106,10 @@ def _end_cut(replay: Replay, final: Frozen) -> bool:
     then, anew, again = map(_reach, (continued, replay.first(), replay.first()))
     if then > anew == again:  # Each pass starts again.
         replay.first(entry.state)
-    elif anew > then or (entry.early and _is_like(continued, replay.first(entry.early))):
-        replay.load(final)  # Each goes on from the last, or the state has no place in one.
-    else:
-        return False
-    return True
+        return True
+    # Each may go on from the last, or the state have no place in one.
+    is_next = anew > then or (entry.early and _is_like(continued, replay.first(entry.early)))
+    return bool(is_next) and _adopt(replay, final)
 
 
 def _reach(mark: Mark | None) -> int:
