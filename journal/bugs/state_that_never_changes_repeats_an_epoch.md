@@ -6,6 +6,6 @@
 
 **Cause.** Since `b627f246`, a state that no batch changed is simply loaded. That commit gave the test of the refusal a state that changes.
 
-**Fix.** None yet.
+**Fix.** The last batch is replayed first, as before. If it does not come, the state is loaded only if passes from it do not begin further on each time, and the resume is otherwise refused. A cursor that no state holds, and that moves only as a pass ends, is still not seen.
 
-**Test.** [The script](scripts/state_that_never_changes_repeats_an_epoch.py).
+**Test.** `tests/pytorch/test_states_across_epochs.py`, with the old case again, and [the script](scripts/state_that_never_changes_repeats_an_epoch.py).
