@@ -125,3 +125,21 @@ Each member now [syncs a note after each batch](marks-for-pins.md#in-a-cluster).
 | Servers' CPU, ms a cycle | 39.8, 33.0, 31.7, 29.3 | 40.4, 29.6, 32.2, 31.1 |
 
 The medians are 319 and 334, which is level. The host kept the cores waiting in the first pair, for 81 and 168 s in all, and for at most 13 s in the others. A disk with slower syncs would pay more.
+
+`everyday.py --nodes 3`, with `df6c081f`. Medians of three in turn, in ms, 0.7.0 first.
+
+| | small | large |
+| --- | --- | --- |
+| Write | 11, 12 | 104, 96 |
+| Attach | 13, 14 | 89, 85 |
+| Merge | 9, 10 | 12, 11 |
+| 100 gets | 353, 416 | 315, 438 |
+| Remove | 29, 28 | 341, 522 |
+| Its revert | 36, 36 | 363, 989 |
+| `enrich`, 5 ms a batch | 69, 67 | 3,557, 4,578 |
+| `import` of WAV | 865, 781 | 2,048, 1,720 |
+| of MP3 | 886, 753 | 1,067, 1,442 |
+| `link absorb` | 664, 564 | 1,614, 1,976 |
+| `export` | 809, 725 | 1,020, 1,328 |
+
+A lone write or merge takes about 1 ms more.
