@@ -104,3 +104,24 @@ A model that wrote none of them compared both sides of the change, by reading.
 | `test_proofs_of_place.py` | As strict | An expected failure went, but its case is still refused: a loader that always gives another row cannot be told from a changed subset. A test now demands that refusal, and that random draws resume. |
 | `test_lightning_loaders.py` | As strict | One loader must now resume exactly, and is still refused with a checkpoint that lacks our record. |
 | `test_status_of_links.py`, `test_nodes.py`, `test_vigil.py`, `test_enrich_goes_on.py`, `test_torch_ranks.py` | As strict | No demand was cut. |
+
+## The last changes
+
+A model that wrote none of them read each, and ran the old form of most changed tests on the new code. Six of those 32 cases failed, and each has a row.
+
+| change | ruling | how |
+| --- | --- | --- |
+| `test_states_across_epochs.py`, in `b627f246` | Was looser, and is restored | The old test was right. Its constant state was replaced by one that changes, which hid [a wrong resume](bugs/state_that_never_changes_repeats_an_epoch.md). Both are now tested. |
+| `test_copy_back.py`, a second withdrawal | Looser in one demand | It wanted a clean merge, as one store gives, and now wants a `Conflict` that `prefer` settles. `copying.md` allows that. It still demands that the sample goes, now from both stores. |
+| `test_parted_journals.py`, a power cut | Stricter | The old test put the note back by hand, so no fix could pass it. `test_power_cuts.py` drops only what the real code has not synced, at 12 instants. |
+| `test_who_a_node_is.py` | As strict | The old test left out the question that a supervisor now asks. A copied folder must still be refused. |
+| `test_corpus_respelt_parts.py` | As strict | The old row lacked the `import/duration` that 0.6.0 attaches. A store that 0.6.0 made was refused the change, as is due. |
+| `test_earlier_releases.py` | As strict | The old store was at revision 0, but 0.3.0 commits as it makes one. The old process's write must now fail or be kept. The case without shared locks is still an expected failure. |
+| `test_last_copies.py` | As strict | Its old damage is now mended: the move ends, and the last machine has the right bytes. The new damage cannot be, and the demand is the same. |
+| `test_moved_data.py` | As strict | A plain deletion now heals, as in 0.7.0. Each kind of move must still be refused. |
+| `faults/clips.py` | As strict, by reading | The last reads first repeat a trunk's creation under its op id, as the load does. A trunk that was lost would come back without its confirmed rows. |
+| `test_cli_outages.py` | As strict | Python raises Ctrl-C only in the main thread. |
+| `tests/rules/search.py`, in `15c78d14` and `3129ec6b` | As strict | The rule needs another argument. No law changed. |
+| `test_folder_mix_ups.py`, in `5494323e` | As strict | The refusal and its advice are the same. Each case demands one cause. |
+| `test_operated_storms.py`, in `1fff4133` | As strict | Only the search for a planted fault skips a storm that moved nothing, and it must still catch the fault within 20 seeds. |
+| The other tests that changed from `667260e5` on | As strict or stricter | Expected failures became demands, tests moved, or cases were added. |
