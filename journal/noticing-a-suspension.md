@@ -35,5 +35,5 @@ A process may wake to find that most members are new to it: one was down when it
 | Compare with this machine's own wall clock | It may be set right as it wakes, while its caches go by the monotonic one. |
 | **Compare the stranger's wall clock with the last readings of the others** | No new message. One that is over a second from them all, either way, counts as a leap. |
 
-A stranger with a wrong clock restarts a node's fronts and queues once, if there is no majority without it. A slow first reading is now kept, or that could repeat.
+A stranger with a wrong clock restarts a node's fronts and queues once, if there is no majority without it. They then take no writes until most clocks agree, as any that start. So a stranger is read within half a second of its link coming up, which leaves that to a second fault before then. A slow first reading is now kept, or the restart could repeat.
 A suspension still passes if the needed strangers' clocks are all slow by its very length, to within a second.

@@ -38,6 +38,9 @@ class Members:
     def healthy_first(self, nodes, _):
         return nodes
 
+    def is_suspect(self, node, _):
+        return node.id in self.down
+
     def _wake(self):
         raise Woken
 
@@ -182,3 +185,24 @@ def test_a_slow_member_with_a_wrong_clock_is_a_stranger_only_once(monkeypatch):
 
     monkeypatch.setattr(Members, "call", slowly)
     asyncio.run(Members(monkeypatch, "ab")._vigil._check())
+
+
+def test_a_member_is_read_as_soon_as_it_is_back_and_not_asked_for_until_then(monkeypatch):
+    members, polls, sleep = Members(monkeypatch, down="c"), [], asyncio.sleep
+
+    async def rest(seconds):
+        await sleep(0)
+        polls.append(members.polls)
+        members.advance("abc", seconds, seconds)
+        if len(polls) == 3:
+            members.down = ""
+            members.advance("c", 20, 0)
+        if len(polls) == 6:
+            raise EOFError
+
+    monkeypatch.setattr(asyncio, "sleep", rest)
+    with pytest.raises(EOFError):
+        asyncio.run(members._vigil.keep_forever())
+    assert polls == [3, 3, 3, 6, 6, 6] and members.monotonic["a"] < 20
+    members.down = "b"
+    asyncio.run(members._vigil.confirm())

@@ -25,7 +25,7 @@ from hedgerow.util.tasks import Batcher, Waiting, spawn
 
 _LEAP_SECONDS = 1.0
 _LATE_SECONDS = 1.5
-_POLL_SECONDS = 10.0
+_POLL_SECONDS, _LOOK_SECONDS = 10.0, 0.5
 _HEDGE_SECONDS = 0.1
 _MARK = b"\xc1"
 """No MessagePack starts with it. Alone, it answers a call that was put off."""
@@ -80,7 +80,15 @@ class Vigil:
         while True:
             with suppress(Unavailable):
                 await self._check()
-            await asyncio.sleep(_POLL_SECONDS)
+            for _ in range(round(_POLL_SECONDS / _LOOK_SECONDS)):
+                await asyncio.sleep(_LOOK_SECONDS)
+                if self._can_meet_a_stranger():
+                    break
+
+    def _can_meet_a_stranger(self) -> bool:
+        """Once it is needed for a majority, a wrong clock of its would pass for a suspension."""
+        strangers = (it for it in self._peers.live.voters() if it.id not in self._leads)
+        return any(not self._peers.is_suspect(it, "journal") for it in strangers)
 
     async def _run(self, call: Callable[[Body], Awaitable[bytes]], body: Body) -> bytes:
         began, answer = time.monotonic(), b""
