@@ -6,6 +6,6 @@
 
 **Cause.** Since `884d1a2f`, a member that was never read counts as having leapt if its wall clock is over 1 s from all the others.
 
-**Fix.** None yet.
+**Fix.** Such a member is read within half a second of its link coming up. If the other dies before that, the restart is [the price of noticing a suspension](../noticing-a-suspension.md#members-that-were-never-read).
 
-**Test.** [The script](scripts/wrong_clock_of_an_unread_member_passes_for_a_suspension.py). It misses the bug if a poll falls just before the death.
+**Test.** `test_a_member_is_read_as_soon_as_it_is_back_and_not_asked_for_until_then`, and [the script](scripts/wrong_clock_of_an_unread_member_passes_for_a_suspension.py). It misses the bug if a poll falls just before the death.
