@@ -15,7 +15,9 @@ Only the first and the last option were built.
 So a folder has moved if `lock` is gone, and was opened or has another name. The node's processes see it go by a link in `/proc`, which they read before they sync a folder or acknowledge a batch. They then wait up to 2 s for the supervisor to judge, and to point the link at the new folder, or away.
 At first the supervisor killed them instead, once it had seen the move. That left a fifth of a second in which commits were still confirmed.
 
-**Its cost.** A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or along with its secrets, or with no inotify instance left.
+We believed that this sees every copy, until one [left out `lock`](bugs/move_that_leaves_out_the_lock_passes_for_a_deletion.md). So the watch is no longer all that safety rests on. A node goes on only if the cluster could lose its disk, most voters answer, and none that answers has lost its own folder since its start. Its copy is then at worst one old disk.
+
+**Its cost.** An only node needs a restart after any deletion of its folder or `lock`, and so does a second node before the first has had one. A node whose folder was copied for any reason, and is deleted or emptied before the node's next start, needs a restart. So does one whose folder is deleted on a shared file system, or along with its secrets, or with no inotify instance left.
 
 ## Writes during the move
 

@@ -6,6 +6,6 @@
 
 **Cause.** `Anchor` watches only `lock`, which is the file that a copy is likeliest to leave out. So the node makes its folder again, and goes on there.
 
-**Fix.** None yet.
+**Fix.** No watch can see every copy. So a node makes its folder again [only if the cluster could lose its disk](../moves-and-deletions.md), and no other has done so since its own start.
 
-**Test.** [The script](scripts/move_that_leaves_out_the_lock_passes_for_a_deletion.py).
+**Test.** `test_a_folder_is_made_again_only_if_an_unseen_copy_would_cost_nothing`, the two tests beside it, and [the script](scripts/move_that_leaves_out_the_lock_passes_for_a_deletion.py).

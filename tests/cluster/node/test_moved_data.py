@@ -12,7 +12,7 @@ from refs_rig import eventually, with_rig
 
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cluster import local
-from hedgerow.cluster.node.anchor import Anchor
+from hedgerow.cluster.node.anchor import Anchor, others_keep_all
 from hedgerow.cluster.node.folder_lock import FolderLock
 from hedgerow.cluster.node.protocol import RESTART, Status
 from hedgerow.cluster.node.status import Survey
@@ -42,7 +42,7 @@ def anchor(data, lock, tmp_path, monkeypatch):
     setup.create(tmp_path / "etc", {"data": str(data)}, [{"host": "a"}])
     anchor = Anchor(lock.path, tmp_path / "etc/secrets")
     monkeypatch.setattr(syncing, "_anchors", {})
-    monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.judge()))
+    monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.judge(True)))
     for name, value in anchor.environment.items():
         monkeypatch.setenv(name, value)
     passing.passed_cluster(str(tmp_path / "etc" / setup.CLUSTER_FILE), "a")
@@ -65,7 +65,7 @@ def test_nothing_becomes_durable_in_a_data_folder_that_was_made_again(data, lock
         data.mkdir()
         syncing.sync_folder(data)
         lock._take()
-        anchor.judge()
+        anchor.judge(True)
     subprocess.run(f"{move} && rm -rf data", shell=True, cwd=data.parent, check=True, timeout=120)
     assert_needs_a_restart(data, anchor)
 
@@ -132,12 +132,36 @@ async def test_a_running_node_whose_folder_is_deleted_catches_up(rig):
     rig.kill("b")
     await rig.write(5)
     await rig.check(rig.processes)
+    delete(rig.folder / "c")  # If both were copied unseen, later writes would be in neither copy.
+    await rig.waits("c", "a restart")
 
 
+@pytest.mark.parametrize(
+    "voters, f, deleted, verdict",
+    [
+        ("a", 0, {}, False),
+        ("ab", 1, {"b": False}, False),
+        ("b", 0, {"b": False}, False),
+        ("abc", 1, {"b": False}, None),
+        ("abc", 1, {"b": False, "c": False}, True),
+        ("abc", 1, {"b": False, "c": False, "d": True}, False),
+        ("bcd", 1, {"b": False, "c": False}, True),
+    ],
+)
+def test_a_folder_is_made_again_only_if_an_unseen_copy_would_cost_nothing(voters, f, deleted, verdict):
+    map = SimpleNamespace(voters=voters, layout=SimpleNamespace(f=f, machines="abcd"))
+    assert others_keep_all(map, "a", deleted) is verdict
+
+
+@pytest.mark.parametrize("is_seen", [False, True])
 @with_rig("a")
-async def test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(rig):
+async def test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(
+    rig, is_seen
+):
     await rig.serve()
-    (lock := rig.folder / "a/lock").read_bytes()
+    lock = rig.folder / "a/lock"
+    if is_seen:
+        lock.read_bytes()
     lock.unlink()
     with pytest.raises(Unavailable):
         await asyncio.wait_for(rig.refs.commit({}, {"key": b"value"}), 120)

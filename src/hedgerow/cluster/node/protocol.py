@@ -84,6 +84,8 @@ class Status(msgspec.Struct):
     can_code: bool = True
     marked: str | None = None
     """The id of the machine whose folder it had as it started."""
+    was_deleted: bool = False
+    """Whether its data folder has been deleted or emptied since then."""
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""

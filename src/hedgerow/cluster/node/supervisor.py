@@ -142,7 +142,8 @@ class _Supervisor:
             stack.enter_context(self._disk)
             logger.info("started")
             unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))
-            jobs = self._await_other_identity(), unlisting, lock.keep(), self._anchor.keep(), *self._jobs()
+            anchoring = self._anchor.keep(self._live, self._supervisors)
+            jobs = self._await_other_identity(), unlisting, lock.keep(), anchoring, *self._jobs()
             tasks = [asyncio.create_task(job) for job in jobs]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -271,6 +272,7 @@ class _Supervisor:
         status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
         status.voters_term = self._live.map.voters_term
         status.can_code, status.marked = self._can_code(), self._marked
+        status.was_deleted = bool(self._anchor and self._anchor.was_deleted)
         status.founding = self._founding.state() if self._founding else None
         if self._live.map.runs_journal(self._me.id):
             status.is_voter = False
