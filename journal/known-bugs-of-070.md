@@ -177,7 +177,7 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | bug | test |
 | --- | --- |
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
-| A node whose folder is copied and later deleted needs a restart | None, since [that is all that a move does](moves-and-deletions.md) |
+| A node whose folder is deleted may need a restart | None, since [it cannot rule out a move](moves-and-deletions.md) |
 | After all nodes restart, writes wait for helpers that are still starting | `test_after_a_restart_a_write_waits_for_no_machine_but_one_holder`† |
 | A table of plain Parquet, whose log may be neither listed nor read, [cannot be known](bugs/log_that_could_not_be_listed_was_taken_for_none.md) | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
 | A change of audio alone, with no sign, [cannot be known](bugs/tar_is_replaced_with_no_sign.md) | `test_nor_does_one_whose_headers_stay_too`† |
