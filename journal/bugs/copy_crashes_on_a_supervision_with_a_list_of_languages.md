@@ -6,6 +6,6 @@
 
 **Cause.** A copy now compares each cut's columns with its supervisions, and `cuts.said_columns` puts those values in a set.
 
-**Fix.** None yet.
+**Fix.** The supervisions' cells are compared, and not hashed.
 
-**Test.** [A script](scripts/copy_crashes_on_a_supervision_with_a_list_of_languages.py).
+**Test.** `test_a_supervision_with_a_list_of_languages_is_copied`, and [a script](scripts/copy_crashes_on_a_supervision_with_a_list_of_languages.py).

@@ -6,6 +6,6 @@
 
 **Cause.** `cuts._settled` splits the words of every row that has a past, also if no words ever changed.
 
-**Fix.** None yet.
+**Fix.** A cut is passed over if all its rows have the same words and supervisions. The script's corrected copy then took 0.4 s.
 
 **Test.** [A script](scripts/copy_of_corrected_cuts_reads_all_their_words.py).

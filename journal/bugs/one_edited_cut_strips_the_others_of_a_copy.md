@@ -6,6 +6,6 @@
 
 **Cause.** A copy's message names the fields with replaced words for a whole write, and `cuts._settled` doubts them in each of its rows.
 
-**Fix.** None yet.
+**Fix.** The message gives the fields that its first cut lost, and a hash for each row and field that is otherwise.
 
-**Test.** [A script](scripts/one_edited_cut_strips_the_others_of_a_copy.py).
+**Test.** `test_a_redaction_takes_nothing_from_other_rows`, and [a script](scripts/one_edited_cut_strips_the_others_of_a_copy.py).

@@ -6,6 +6,6 @@
 
 **Cause.** `cuts._verdict` counts the reverted row as an edit that took words out, though the supervisions are again as they were before it.
 
-**Fix.** None yet.
+**Fix.** Rows after the last one with the present words are ignored, as is an edit that came after these supervisions first did.
 
-**Test.** [A script](scripts/reverted_edit_keeps_a_cut_out_of_exports.py).
+**Test.** `test_a_reverted_edit_leaves_the_corrected_text`, and [a script](scripts/reverted_edit_keeps_a_cut_out_of_exports.py).

@@ -157,6 +157,53 @@ def test_a_copy_says_that_of_many_rows_in_each_write(lab, tmp_path):
     assert len(list(other.log("v1"))) < 10
 
 
+def test_a_redaction_takes_nothing_from_other_rows(lab, export):
+    store = load(lab, a="Zelda", b="plain")
+    correct(store, "hello")
+    edit(store, "hello")
+    edit(store, "plain", "b", alignment=(phones := json.dumps({"phone": [["AH", 0, 0.1]]})))
+    [said] = next(row["supervisions"] for row in export(store)[0] if row["id"] == "b")
+    assert said["alignment"] == phones and "raw" in said["custom"]
+
+
+@pytest.mark.parametrize("last", ["I am [name]", "I am [name] too"])
+def test_a_reverted_edit_leaves_the_corrected_text(store, export, last):
+    correct(store, "I am [name]")
+    store.revert(edit(store, "").id, "main")
+    correct(store, last)
+    assert texts(export(store)[0]) == [last]
+
+
+@pytest.mark.parametrize(
+    ("export", "last"),
+    [
+        ("here", "turn left here"),
+        ("here", "turn left there"),
+        ("copy", "turn left there"),
+        pytest.param(
+            "copy",
+            "turn left here",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an equal row is not sent"),
+        ),
+    ],
+    indirect=["export"],
+)
+def test_a_text_counts_that_was_corrected_after_both_agreed_again(lab, tmp_path, export, last):
+    edit(store := load(lab, a="turn left here"), "turn right here")
+    store.pin("main", "edited")
+    store.copy("edited", hedgerow.connect(tmp_path / "0"))
+    correct(store, "turn right here")
+    correct(store, last)
+    assert texts(export(store)[0]) == [last]
+
+
+def test_a_supervision_with_a_list_of_languages_is_copied(store, tmp_path):
+    [row] = store.snapshot("main").get(["a"], ["id", "text", "supervisions"]).to_pylist()
+    row["supervisions"][0]["language"] = ["en", "cy"]
+    store.create_branch("lists").import_rows({name: [cell] for name, cell in row.items()})
+    assert store.pin("lists", "v1").digest() == store.copy("v1", hedgerow.connect(tmp_path / "0")).digest()
+
+
 def test_alignments_of_the_words_that_stand_are_kept(lab, export):
     store = load(lab, a="Zelda|good day")
     edit(store, "hello", alignment=json.dumps(aligned("hello")))

@@ -8,6 +8,7 @@ from base64 import b64encode
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 import msgspec
@@ -30,7 +31,7 @@ Supervisions = list[dict[str, Any]]
 OTHER_FIELDS = "channel", "alignment", "custom"
 """Those that a supervision may omit, beside its words."""
 _FOUND = ", with cuts "
-_MOST_NAMED_BYTES = 300
+_MOST_NAMED_BYTES = 128
 _MOST_EXCEPTIONS = 128
 _ANY = "*"
 
@@ -62,11 +63,20 @@ class _Sent(msgspec.Struct):
     verdicts: dict[str, str] = {}
     """For each column that differs from the supervisions in some of them."""
     exceptions: set[str] = set()
-    """A hash of each id, column and verdict that is another."""
-    replaced: set[str] = set()
+    """A hash of each id with a column's other verdict, or with a field that is not as `replaced` says."""
+    replaced: dict[str, bool] = {}
+    """The fields that any row lost, and whether the first did."""
+    cuts: int = 0
+
+    def is_full(self) -> bool:
+        return len(self.exceptions) >= _MOST_EXCEPTIONS or _is_long(self.replaced, 2)
 
     def note(self, id: str, differing: list[str], cut: Cut) -> None:
-        self.replaced.update(cut.replaced)
+        lost = [_ANY] if _is_long(cut.replaced) else cut.replaced
+        for field in {*lost, *self.replaced}:
+            if self.replaced.setdefault(field, not self.cuts) != (field in lost):
+                self.exceptions.add(_hashed(id, field))
+        self.cuts += 1
         for name in differing:
             verdict = "edited" if name in cut.edited else "unclear" if name in cut.unclear else ""
             if self.verdicts.setdefault(name, verdict) != verdict:
@@ -76,13 +86,16 @@ class _Sent(msgspec.Struct):
         own = (each for each in ("edited", "unclear", "") if _hashed(id, name, each) in self.exceptions)
         return next(own, self.verdicts.get(name, ""))
 
+    def lost_by(self, id: str) -> list[str]:
+        return [
+            it for it, is_usual in self.replaced.items() if is_usual != (_hashed(id, it) in self.exceptions)
+        ]
+
     def added_to(self, message: str) -> str:
         if not (self.verdicts or self.replaced):
             return message
-        is_long = len(msgspec.json.encode(self.replaced)) > _MOST_NAMED_BYTES
-        sent = _Sent(self.verdicts, self.exceptions, {_ANY} if is_long else self.replaced)
         pin, comma, rest = message.partition(", ")
-        return pin + _FOUND + msgspec.json.encode(sent, order="deterministic").decode() + comma + rest
+        return pin + _FOUND + msgspec.json.encode(self, order="deterministic").decode() + comma + rest
 
 
 class _Past(NamedTuple):
@@ -96,13 +109,13 @@ class _Past(NamedTuple):
 
 
 def said_columns(supervisions: Supervisions) -> dict[str, Any]:
-    said = [one["text"] for one in sorted(supervisions, key=lambda one: one["start"]) if one["text"]]
+    said = [str(one["text"]) for one in sorted(supervisions, key=lambda one: one["start"]) if one["text"]]
     columns: dict[str, Any] = {
         "text": " ".join(said) if any(one["text"] is not None for one in supervisions) else None
     }
     for name in SAID_COLUMNS[1:]:
-        values = {one[name] for one in supervisions}
-        columns[name] = values.pop() if len(values) == 1 else None
+        values = [one[name] for one in supervisions]
+        columns[name] = values[0] if values and values.count(values[0]) == len(values) else None
     return columns
 
 
@@ -150,6 +163,8 @@ def settled(cuts: dict[str, Cut], session: Session, commit: str) -> dict[str, Cu
     return {
         id: _settled(cuts[id], list(map(_past, pasts)))
         for id, pasts in zip(asked, pasts_of(session, commit, asked, "supervisions"), strict=True)
+        if any(_sent(each["message"]) for each in pasts)
+        or len({(each["supervisions"], *_words_of(each)) for each in pasts}) > 1
     }
 
 
@@ -159,7 +174,7 @@ def with_messages(
     """The writes of a copy. Its rows are parted where a message has no room for more exceptions."""
     found, start, sent = settled(cuts := among(rows), session, commit), 0, _Sent()
     for at, id in enumerate(rows["id"].to_pylist() if cuts else ()):
-        if len(sent.exceptions) >= _MOST_EXCEPTIONS:
+        if sent.is_full():
             yield rows[start:at], sent.added_to(message)
             start, sent = at, _Sent()
         if id in cuts:
@@ -186,6 +201,10 @@ def _sent(message: str | None) -> _Sent | None:
     return None
 
 
+def _is_long(fields: object, times: int = 1) -> bool:
+    return len(msgspec.json.encode(fields)) > _MOST_NAMED_BYTES * times
+
+
 def _hashed(*names: str) -> str:
     return b64encode(blake3("\t".join(names).encode()).digest(6)).decode()
 
@@ -201,7 +220,7 @@ def _settled(cut: Cut, pasts: list[_Past]) -> Cut:
     earlier = [one for each in pasts for one in each.supervisions]
     was = words_in([_words_of(each.columns) for each in pasts] + list(map(_words_of, earlier)))
     gone = Rewording(was, words_in([*columns.values(), *map(_words_of, cut.supervisions)]))
-    named = {field for each in pasts if each.sent for field in each.sent.replaced}
+    named = {field for each in pasts if each.sent for field in each.sent.lost_by(each.columns["id"])}
     replaced = set[str]()
 
     def trimmed(custom: str | None) -> str | None:
@@ -234,23 +253,35 @@ def _words_of(row: dict[str, Any]) -> list[Any]:
 
 def _verdict(name: str, cell: str | None, said: str | None, pasts: list[_Past]) -> str:
     """A later correction of the column counts, unless it has kept a word that an edit took out."""
+    same = [
+        at for at, it in enumerate(pasts) if it.said and (it.columns[name], it.said[name]) == (cell, said)
+    ]
+    if not same:
+        return ""
+    pasts = pasts[: same[-1] + 1]  # Any later ones were reverted.
+    for at in takewhile(same.__contains__, reversed(range(len(pasts)))):
+        if (sent := pasts[at].as_sent(name)) is not None:
+            return sent
     if found := _of_edit(name, cell, said, pasts):
         return found
+    since = next(at for at, each in enumerate(pasts) if each.said and each.said[name] == said)
     kept = words_in(cell) - words_in(said)
     for at, each in reversed([(at, each) for at, each in enumerate(pasts) if each.said]):
         column, then = each.columns[name], each.said[name]
         if column == then:
             break
-        if kept & words_in(column) - words_in(then) and _of_edit(name, column, then, pasts[: at + 1]):
+        has_kept = at <= since and kept & words_in(column) - words_in(then)  # A later edit was taken back.
+        if has_kept and _of_edit(name, column, then, pasts[: at + 1]):
             return "unclear"
     return ""
 
 
 def _of_edit(name: str, cell: str | None, said: str | None, pasts: list[_Past]) -> str:
-    """The supervisions were edited if their words first came in a write that left the column as it was."""
-    first = next((at for at, each in enumerate(pasts) if each.said and each.said[name] == said), None)
-    if first is None or pasts[first].columns[name] != cell:
+    """The supervisions were edited if their words came in a write that left the column as it was, and still is."""
+    own = [at for at, each in enumerate(pasts) if each.said and each.said[name] == said]
+    if any(pasts[at].columns[name] != cell for at in own):
         return ""
+    first = own[0]
     if (sent := pasts[first].as_sent(name)) is not None:
         return sent
     if not (before := [each for each in pasts[:first] if each.said and each.columns[name] == cell]):
