@@ -8,7 +8,7 @@
 
 **Fix.** An expression that is over 4,096 calls deep is refused before Arrow evaluates it. Some that deep did work: use `isin`.
 
-With a stack of 8 MiB, 60,000 still crashed as Arrow pickled the expression, which is the only way to see its parts. That is now done in a thread with a stack of 256 MiB, which was enough for 400,000. It costs a call with an expression up to three short threads. A filter in text starts none.
+With a stack of 8 MiB, 60,000 still crashed as Arrow pickled the expression, which is the only way to see its parts. That is now done in a thread with a stack of 256 MiB, which was enough for 400,000. It costs a call with an expression up to three short threads. Nothing else starts one: a first draft hung on a function whose module was being imported.
 
 At 200,000, Arrow crashes as Python frees the expression, whether or not hedgerow saw it.
 

@@ -46,6 +46,16 @@ def test_a_host_that_is_no_name_is_refused(host):
         hedgerow.connect(f"hedgerow://{host}:1", token="t", timeout=1).snapshot("main")
 
 
+def test_a_function_is_refused_as_a_filter_while_its_module_is_imported(tmp_path):
+    (tmp_path / "job.py").write_text(
+        "import hedgerow.filters\ndef keep(row): ...\nhedgerow.filters.parse(keep)"
+    )
+    done = subprocess.run(
+        [sys.executable, "-c", "import job"], cwd=tmp_path, capture_output=True, timeout=120
+    )
+    assert b"where must be text" in done.stderr
+
+
 def test_a_deep_expression_is_refused(snapshot):
     assert snapshot.count(where=reduce(operator.or_, [pc.field("x") == n for n in range(2, 2000)])) == 1
     with pytest.raises(InvalidInput, match="calls deep"):

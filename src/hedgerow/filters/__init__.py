@@ -21,7 +21,9 @@ _SHALLOW_BYTES = 1 << 16
 
 def as_bytes(where: object) -> bytes | None:
     """What it says now. An expression shares the memory of the caller's arrays, which may change."""
-    if where is None or isinstance(where, str):
+    if not type(where).__module__.startswith(
+        "pyarrow."
+    ):  # Another thread could wait for an import of this one's.
         return _pickled(where)
     # Arrow recurses even to pickle one, and nothing else shows how deep it is.
     said = on_a_large_stack(lambda: _pickled(where))
