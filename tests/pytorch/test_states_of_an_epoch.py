@@ -187,6 +187,30 @@ def test_each_of_two_loaders_ends_its_own_pass(pin, path, kind, other, stop, lim
     assert_resumes(lambda *_: [kind(pin), other(pin)], path, stop, limit_train_batches=limit)
 
 
+def plain(pin):
+    return DataLoader(IterableDataset(pin, ["n"], batch_size=2), None)
+
+
+def short(pin):
+    return StatefulLoader(IterableDataset(pin, ["n"], batch_size=6, shuffle=0), None)
+
+
+@pytest.mark.parametrize("max_steps", [-1, 99])
+@ENDS
+@pytest.mark.parametrize("kinds", [(short, streamed), (short, plain), (in_order, plain), (Augmenting, plain)])
+def test_no_new_pass_gets_an_old_ones_place_beside_any_loader(pin, path, kinds, stop, limit, max_steps):
+    assert_resumes(
+        lambda *_: [it(pin) for it in kinds], path, stop, limit_train_batches=limit, max_steps=max_steps
+    )
+
+
+def test_a_stale_seek_is_refused_beside_a_state(pin, path):
+    def at(*place):
+        return lambda *_: [in_order(pin), moved(pin, *place, batch_size=2)]
+
+    assert_refused(at(0, 0), at(1, 3), path, "end", "skips some")
+
+
 @pytest.mark.xfail(
     strict=True, raises=hedgerow.InvalidInput, reason="its next passes neither start again nor go on"
 )

@@ -7,7 +7,7 @@ in which it restores the loaders' states, and there the `CombinedLoader` that it
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from importlib import import_module
@@ -46,7 +46,7 @@ class _Step(NamedTuple):
 
     mark: Mark = Mark(0, [], {}, {}, {})
     entries: tuple[Entry, ...] = ()
-    """One for each loader, if all have a state."""
+    """One for each loader that has a state."""
     epoch: int = 0
     """The one that its datasets were told."""
     spent: tuple[bool, ...] = ()
@@ -69,6 +69,8 @@ class Ledger:
         self._is_first = True
         self._watched: Any = None
         self._tracks: list[Track] = []
+        self._is_mixed = False
+        """Whether a loader has no state."""
         self._has_ended = False
         """Whether the epoch of the last trained batch has."""
         self._endings: list[Ending] = []
@@ -173,6 +175,16 @@ class Ledger:
         """Whether the pass began before Lightning had the loaders' states."""
         return bool(self._loop._combined_loader_states_to_load)
 
+    def has_carried(self, began: Pass) -> bool:
+        """Whether a loader's state has chosen where this dataset begins a new epoch."""
+        if not self.is_carried_over:
+            return False
+        pairs = zip(self._tracks, self._trained.entries, strict=False)
+        kept = [entry.mark for track, entry in pairs if self._may_keep(track.loader)]
+        return len(kept) == len(self._watched.flattened) or any(
+            it.places_of(began.identity, began.rank) for it in kept
+        )
+
     def end_epoch(self) -> None:
         self._settle()
         self._has_ended = True
@@ -222,12 +234,13 @@ class Ledger:
 
         def begin(loader: Any) -> Any:
             if self._feed.is_fetching():
-                self._begin(lambda: begin_tracks(loader), lambda: kind.__next__(loader))
+                self._begin(partial(begin_with, loader), lambda: kind.__next__(loader))
                 return loader
             return kind.__iter__(loader)
 
-        def begin_tracks(loader: Any) -> None:
-            loaders, loader._flattened = loader._flattened, self._tracks or loader._flattened
+        def begin_with(loader: Any, stand_ins: Sequence[object] = ()) -> None:
+            loaders, tracks = loader._flattened, iter(self._tracks)
+            loader._flattened = stand_ins or [next(tracks) if _has_a_state(it) else it for it in loaders]
             try:
                 kind.__iter__(loader)
             finally:
@@ -244,8 +257,10 @@ class Ledger:
             return object.__new__, (kind,), vars(loader)
 
         if self._feed.direct() is None:
-            if all(map(_has_a_state, loader.flattened)):
-                self._tracks = [Track(each, self._feed) for each in loader.flattened]
+            self._is_mixed = not all(map(_has_a_state, loader.flattened))
+            self._tracks = [
+                Track(it, self._feed, self._is_mixed) for it in loader.flattened if _has_a_state(it)
+            ]
             loader.__class__ = type(
                 kind.__name__,
                 (kind,),
@@ -267,16 +282,19 @@ class Ledger:
         return self._trained.has_states() and len(self._tracks) == len(self._trained.entries)
 
     def _goes_back(self) -> bool:
-        return self.is_inside and self._can_replay()
+        return self.is_inside and self._can_replay() and not self._is_mixed
 
     def _carries_over(self) -> bool:
         """Whether these are the loaders of the epoch that has ended, and may keep something of it."""
         if self._has_begun or not (self.first_pass and self._can_replay()):
             return False
-        if not self._is_unchanged():
-            is_akin = self._layout[0] == self._saved_layout[0] and self._saved_names & dict(self.parts).keys()
-            if not is_akin or self._is_reloaded() or self._is_left_to_lightning:
-                return False
+        if self._is_unchanged() or all(
+            _only_counts(it.loader) and is_stream(it.loader.dataset) for it in self._tracks
+        ):
+            return True  # If only so that Lightning gives the old passes' states to no new one.
+        is_akin = self._layout[0] == self._saved_layout[0] and self._saved_names & dict(self.parts).keys()
+        if not is_akin or self._is_reloaded() or self._is_left_to_lightning:
+            return False
         return any(self._may_keep(each.loader) for each in self._tracks)
 
     def _may_keep(self, loader: Any) -> bool:
@@ -290,9 +308,9 @@ class Ledger:
         every = self._feed.trainer.reload_dataloaders_every_n_epochs
         return bool(every and self.first_pass == "new" and self.sampler_epoch % every == 0)
 
-    def _begin(self, begin: Callable[[], object], fetch: Callable[[], Any]) -> None:
+    def _begin(self, begin: Callable[..., object], fetch: Callable[[], Any]) -> None:
         def begin_anew() -> None:
-            if not self._tracks:
+            if self._is_mixed:
                 self._feed.tally, self._witness = Tally(), Witness()
             begin()
 
@@ -310,9 +328,13 @@ class Ledger:
         self._takes, self._early, self._is_over, self._is_as_left = [], [], False, False
         self._is_first, self.is_empty, self.is_replayed = not self.is_inside, False, self._goes_back()
         if self.is_replayed or self._carries_over():
-            for track in self._tracks:
-                track.stay()
-            begin()  # Lightning asks a pass for its length, even if it is over or refused.
+            # Lightning asks a pass for its length, even if it is over or refused.
+            begin(
+                [
+                    iter(()) if size is None else range(size)
+                    for size in map(length_of, self._watched.flattened)
+                ]
+            )
         if self.is_replayed:
             self._go_back()
         elif self.unmarked and self.is_inside and not self._tracks:
@@ -387,7 +409,8 @@ class Ledger:
             raise
         last = self._ahead[-1] if self._ahead else self._trained.aged() if self._has_ended else self._trained
         earlier = last.entries if len(last.entries) == len(self._tracks) else [Entry()] * len(self._tracks)
-        if entries := tuple(map(Track.entry, self._tracks, earlier)):
+        entries = tuple(map(Track.entry, self._tracks, earlier))
+        if not self._is_mixed:
             mark = Mark(last.mark.number + 1, [it for each in entries for it in each.mark.places], {}, {}, {})
         else:
             mark = self._after(last.mark, batch)

@@ -9,6 +9,7 @@ import math
 import sys
 import time
 from importlib import import_module
+from itertools import filterfalse
 from typing import Any
 
 from hedgerow.errors import InvalidInput
@@ -210,8 +211,8 @@ class _Fit:
     def _first_step(self, step: int) -> None:
         self._enter()
         if passes := self.feed.passes():
-            is_behind = any(each.stride and each.epoch < self._epoch for each in passes)
-            if is_behind and self._is_loaded and not self.ledger.is_carried_over:
+            behind = [each for each in passes if each.stride and each.epoch < self._epoch]
+            if self._is_loaded and not all(map(self.ledger.has_carried, behind)):
                 raise InvalidInput(_TOO_EARLY)
             passes = [each if each.stride else each._replace(epoch=self._epoch) for each in passes]
             now = Epoch.of(step, self.trainer.num_training_batches, passes, self.ledger.parts)
@@ -240,7 +241,7 @@ class _Fit:
             is_known = began.is_direct or not self._has_a_limit()
             if before and is_known and began.start and began.epoch > before.began.epoch:
                 raise resumes.stale_seek(began, "some")
-            for each in () if self.ledger.is_carried_over else passes:
+            for each in filterfalse(self.ledger.has_carried, passes):
                 marks = self._marks_for(each) if self._is_own else []
                 if each.start and not all(it.is_continued_by(each, self.feed.length()) for it in marks):
                     raise resumes.stale_seek(each, "some")

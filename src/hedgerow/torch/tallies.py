@@ -68,6 +68,13 @@ class Tally:
         if threading.get_ident() != self._thread:
             self.is_aside = True
 
+    def add(self, other: "Tally") -> None:
+        """The other keeps what it has, and no thread adds to it."""
+        self.given |= other.given
+        self.reads.extend(other.reads)
+        self.shown.extend(other.shown)
+        self.is_aside |= other.is_aside
+
     def drain(self, other: "Tally") -> "Tally":
         """Takes what the other has, though a thread be adding to it. A lock could hang a forked child."""
         for key in list(other.given):

@@ -4,7 +4,7 @@ Each of several has its own track, since one that repeats its batch proves nothi
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from operator import itemgetter
 from typing import Any, NamedTuple
 
@@ -74,8 +74,9 @@ class Ending(NamedTuple):
 class Track:
     """Lightning reads it in the loader's place."""
 
-    def __init__(self, loader: Any, feed: Feed) -> None:
-        self.loader, self._feed = loader, feed
+    def __init__(self, loader: Any, feed: Feed, is_mixed: bool) -> None:
+        """If `is_mixed`, a loader beside it has no state, and the feed's tally must have what all have read."""
+        self.loader, self._feed, self._is_mixed = loader, feed, is_mixed
         self.shuffles, self.generators = list(shuffles_of([loader])), Generators(loader)
         self.is_first = True
         """Whether its next batch is a pass's first."""
@@ -121,19 +122,29 @@ class Track:
     def begin(self) -> None:
         self._batches = iter(())  # The old pass's workers end before new ones are forked.
         self._tally, self._witness = Tally(), Witness()
-        self._feed.tally = Tally()
         self._seeds, self.is_first, self._has_run_out = self.generators.states(), True, False
-        self._batches = iter(self.loader)
-        self._tally.drain(self._feed.tally)
+        if not self._is_mixed:
+            self._feed.tally = Tally()
+        with self._counting():
+            self._batches = iter(self.loader)
 
     def fetch(self) -> object:
         try:
-            return next(self._batches)
+            with self._counting():
+                return next(self._batches)
         except StopIteration:
             self._has_run_out = True
             raise
+
+    @contextmanager
+    def _counting(self) -> Iterator[None]:
+        others = Tally().drain(self._feed.tally) if self._is_mixed else None
+        try:
+            yield
         finally:
-            self._tally.drain(self._feed.tally)
+            self._tally.add(own := Tally().drain(self._feed.tally))
+            if others:
+                self._feed.tally.drain(others).drain(own)
 
     def after(self, last: Mark, batch: object) -> Mark:
         tally = Tally().drain(self._tally)
@@ -142,10 +153,6 @@ class Track:
     def go_on(self, entry: Entry, again: Mark) -> None:
         """Lightning's next pass is the one that has just given this batch again."""
         self._again, self._seeds, self._is_ready, self.is_first = again, entry.seeds, True, False
-
-    def stay(self) -> None:
-        """Lightning's next pass is one that it will not read."""
-        self._is_ready = True
 
     def expect(self, is_wanted: bool) -> None:
         """Before each of Lightning's fetches. Only a loader that may read a dataset of ours has its state taken."""
