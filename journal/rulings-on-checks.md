@@ -118,10 +118,10 @@ A model that wrote none of them read each, and ran the old form of most changed 
 | `test_corpus_respelt_parts.py` | As strict | The old row lacked the `import/duration` that 0.6.0 attaches. A store that 0.6.0 made was refused the change, as is due. |
 | `test_earlier_releases.py` | As strict | The old store was at revision 0, but 0.3.0 commits as it makes one. The old process's write must now fail or be kept. The case without shared locks is still an expected failure. |
 | `test_last_copies.py` | As strict | Its old damage is now mended: the move ends, and the last machine has the right bytes. The new damage cannot be, and the demand is the same. |
-| `test_moved_data.py` | As strict | A plain deletion now heals, as in 0.7.0. Each kind of move must still be refused. |
+| `test_moved_data.py` | As strict | A plain deletion now heals where the other nodes keep everything. Each kind of move must still be refused. |
 | `faults/clips.py` | As strict, by reading | The last reads first repeat a trunk's creation under its op id, as the load does. A trunk that was lost would come back without its confirmed rows. |
 | `test_cli_outages.py` | As strict | Python raises Ctrl-C only in the main thread. |
 | `tests/rules/search.py`, in `15c78d14` and `3129ec6b` | As strict | The rule needs another argument. No law changed. |
 | `test_folder_mix_ups.py`, in `5494323e` | As strict | The refusal and its advice are the same. Each case demands one cause. |
 | `test_operated_storms.py`, in `1fff4133` | As strict | Only the search for a planted fault skips a storm that moved nothing, and it must still catch the fault within 20 seeds. |
-| The other tests that changed from `667260e5` on | As strict or stricter | Expected failures became demands, tests moved, or cases were added. |
+| The other tests that changed from `667260e5` to `a63b7ae7` | As strict or stricter | Expected failures became demands, tests moved, or cases were added. |
