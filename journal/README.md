@@ -213,6 +213,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
 | [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
 | [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
+| [checks-of-the-080-release](checks-of-the-080-release.md) | Installs from a wheel and from git, and the examples of 0.7.0's manual. | Record |
 | [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
 
 ## Replaced

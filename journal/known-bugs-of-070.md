@@ -105,10 +105,10 @@ Models that had written none of the code listed these, under the labels below. A
 | U4 | 34 objects short, with no word from `status` | Not seen | In those runs, under T1's stricter check. Its own seed, 701, was not run. |
 | U5 | Processes took a minute to start | Not tried | With another seed, [a hundred on twelve cores](bugs/a_restart_reads_every_recent_small_write_again.md) stopped merges for about 30 s. |
 | U6 | A gap of 27 s in a retirement | Allowed | It repeats, and [that run restarts every node](moves-give-nothing-up.md#the-gap-of-27-s). The 3 s of `promises.md` are for one node's fault. |
-| U7 | Orphans outlasted two collections | Not tried | |
+| U7 | Orphans outlasted two collections | Not seen | Upheavals with its seeds left none: 701 for 180 s on `0653a9da`, and 702 for 150 s on `df6c081f`, at 8 cycles a second with no audit. Both failed as too slow, on four shared cores: a merge p99 of 1.4 and 3.3 s, and in 702 a gap of 3.05 s. 702 also had [a false alarm](checks-of-the-080-release.md#a-false-alarm-of-the-fault-test). |
 | U8 | A rebuild of 25 million rows paused for 24 s | Not tried | With helpers it took 12.1 s. |
 | U9 | `Unavailable` for a refusal | Allowed | `retries.md`: so it is if the first try cannot be stopped. `test_barred_tries.py` |
-| U10 | An epoch stayed listed | Not tried | It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0. `test_deletions.py` has two races. |
+| U10 | An epoch stayed listed | Not seen | The test that showed it passed 141 times of 141 on `0653a9da`, with six nodes of its rig on busy cores. It [did not return](bugs/deleted_objects_leave_their_epoch_listed.md) in 660 deletions before 0.7.0 either. `test_deletions.py` has two races. |
 | U11 | `unchanged` 45, and 53 alone | As W19 | |
 | U12 | Memory that was not traced | Not tried, in part | Outside its caches, [the engine stays level](notes-that-versions-share.md) over 8,000 detaches. The front and the shard were not traced. |
 | T1 | Damage waived the demand on `status` | Fixed | `test_unseen_damage_excuses_only_its_own_object_and_node` |
@@ -141,7 +141,10 @@ Of the 48 for journals, moves, bounds and waits, 47 ran on `667260e5`, up to fiv
 | `second_upgrade_after_going_back_never_starts` | Wrong | It goes back as 0.7.0's manual said. It is right once it also puts back `secrets/`, as `upgrading.md` now says. |
 | `one_old_disk_makes_a_cold_start_wait_for_the_dead`, `upgrade_keeps_the_five_default_zones_of_seven_machines` | No verdict | The cluster did not become whole in time, on overloaded cores. Each was right in a second run, with less beside it. |
 | `objects_of_a_dead_machine_are_called_absent` | No verdict | With three of five machines failed, `check` gave no answer in 200 s. A second run allowed 700 s, and was right: `check` named the silent machine after 73 s. Overload is the likely cause, and is not proved. |
-| `emptied_index_holders_in_a_move_stop_the_store_for_many_minutes` | Not yet run | It asks for eight cores. |
+
+The 48th, `emptied_index_holders_in_a_move_stop_the_store_for_many_minutes`, ran alone on `0653a9da`, and was right: cycles ran again after 22 s, and no row was lost. That proves little, since four cores filled the store with 39,000 writes, where the bug took 174,000.
+
+All 16 for journals ran again on `1cf8de6e`, with two for moves and one for bounds, and were right.
 
 ## The bugs of the unreleased work
 
