@@ -1,0 +1,11 @@
+# A seek and a state both skip, beside a plain loader
+
+**Found by** a model that tested the last fixes of resumes and filters.
+
+**It showed** under Lightning inside an epoch, with a `StatefulDataLoader` of `Batches` beside a plain loader, and a `seek` on each dataset, as the guide says. The stateful one skipped twice as many batches with no error, or Lightning raised `RuntimeError`. So does 0.7.0.
+
+**Cause.** The `seek` is checked, but Lightning also loads the loader's state, by which torchdata skips the same count again.
+
+**Fix.** None yet.
+
+**Test.** `scripts/seek_and_state_both_skip_beside_a_plain_loader.py`
