@@ -1,0 +1,11 @@
+# A correction of a label is refused for clips of one length
+
+**Found by** a model that tested the imports.
+
+**It showed** as "its 'label' places it in its recording", for whole clips of 1 s with a `label` from 1 and a `class_index` from 0. So did votes of 2 and 1, and `channels=1` beside `version=2`. 0.7.0 made these corrections.
+
+**Cause.** `unrecorded.bounds_among` takes two columns for times if they lie a clip's length apart in most rows. Where all clips have one length, any two columns with that constant difference do.
+
+**Fix.** None yet.
+
+**Test.** `scripts/correction_of_a_label_is_refused_for_clips_of_one_length.py`.
