@@ -6,6 +6,6 @@
 
 **Cause.** To check the `seek`, the resume reads the epoch again through the program's own wrapper. Only the datasets are put back afterwards.
 
-**Fix.** None yet.
+**Fix.** The attributes of the wrappers, the model and the data module are put back after each trial pass. What a wrapper uses up in a global is not.
 
-**Test.** `scripts/check_of_a_seek_uses_up_a_wrappers_first_pass.py`
+**Test.** `tests/pytorch/test_unproven_seeks.py`, and `scripts/check_of_a_seek_uses_up_a_wrappers_first_pass.py`

@@ -6,6 +6,6 @@
 
 **Cause.** The scanner copies its columns with `deepcopy`, on the caller's stack, before it checks their depth.
 
-**Fix.** None yet.
+**Fix.** Each column's expression is checked as a filter is, before it is copied.
 
-**Test.** `scripts/deep_expression_as_a_column_ends_the_process.py`
+**Test.** `tests/client/test_plain_errors.py`, and `scripts/deep_expression_as_a_column_ends_the_process.py`

@@ -6,6 +6,6 @@
 
 **Cause.** The filter is pickled in another thread, which waits for the lock of the function's module. The caller holds that.
 
-**Fix.** None yet.
+**Fix.** Only an Arrow expression gets a thread.
 
-**Test.** `scripts/function_as_a_filter_hangs_an_import.py`
+**Test.** `tests/client/test_plain_errors.py`, and `scripts/function_as_a_filter_hangs_an_import.py`

@@ -6,6 +6,6 @@
 
 **Cause.** Trial passes that begin on other rows are taken for a cursor that the state lacks. On a large dataset, a random order nearly always does that.
 
-**Fix.** None yet.
+**Fix.** The global generators are put back before each trial pass. A loader that looks rows up by an unseeded generator of its own still looks like one with a cursor, and is refused.
 
-**Test.** `scripts/loader_that_shuffles_by_chance_cannot_resume_between_epochs.py`
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, and `scripts/loader_that_shuffles_by_chance_cannot_resume_between_epochs.py`

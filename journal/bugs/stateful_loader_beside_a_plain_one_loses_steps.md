@@ -6,6 +6,6 @@
 
 **Cause.** Loaders are tracked only if all have a state. Otherwise Lightning gives the new pass the old one's state, unchecked.
 
-**Fix.** None yet.
+**Fix.** Each loader with a state has a track, whatever is beside it, and is carried through the epoch's end. A stale `seek` of any other dataset is still refused.
 
-**Test.** `scripts/stateful_loader_beside_a_plain_one_loses_steps.py`
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, and `scripts/stateful_loader_beside_a_plain_one_loses_steps.py`

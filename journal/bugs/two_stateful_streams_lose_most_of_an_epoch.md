@@ -6,6 +6,6 @@
 
 **Cause.** Such loaders keep nothing from pass to pass, so they are not carried over, and Lightning gives the new pass the old one's counts.
 
-**Fix.** None yet.
+**Fix.** Between epochs, Lightning's own states are dropped for these too.
 
-**Test.** `scripts/two_stateful_streams_lose_most_of_an_epoch.py`
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, and `scripts/two_stateful_streams_lose_most_of_an_epoch.py`

@@ -56,6 +56,15 @@ def test_a_function_is_refused_as_a_filter_while_its_module_is_imported(tmp_path
     assert b"where must be text" in done.stderr
 
 
+def test_a_deep_expression_is_refused_as_a_column(tmp_path):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"], "x": [True]})
+    read = (
+        f"hedgerow.connect({str(tmp_path)!r}).snapshot('main').to_dataset().to_table(columns={{'y': where}})"
+    )
+    program = DEEP.replace("hedgerow.filters.parse(where)", read)
+    assert subprocess.run([sys.executable, "-c", program], check=False, timeout=120).returncode == 0
+
+
 def test_a_deep_expression_is_refused(snapshot):
     assert snapshot.count(where=reduce(operator.or_, [pc.field("x") == n for n in range(2, 2000)])) == 1
     with pytest.raises(InvalidInput, match="calls deep"):

@@ -152,6 +152,19 @@ def test_a_place_that_is_a_long_shard_shortens_no_epoch(pin, path, stop):
     assert_resumes(lambda *_: Sharded(pin), path, stop)
 
 
+def test_a_loader_that_shuffles_by_chance_keeps_no_cursor(pin, path):
+    class Drawing(Counting):
+        def __iter__(self):
+            self.state["epoch"] += 1
+            rows = MapDataset(self.pin, ["n"])
+            return (default_collate([rows[at]]) for at in torch.randperm(ROWS).tolist())
+
+    with torch.random.fork_rng():
+        torch.manual_seed(0)
+        fit(lambda *_: Drawing(pin), path, "end")
+        assert sorted(row for _, [row] in fit(lambda *_: Drawing(pin), path)) == list(range(ROWS))
+
+
 def in_order(pin):
     return StatefulLoader(MapDataset(pin, ["n"]), 2)
 

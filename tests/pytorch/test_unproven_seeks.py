@@ -160,7 +160,19 @@ def seeking_by_itself(pin, epoch, steps):
     return Through(read, moved(pin, 0, 0, batch_size=2))
 
 
+class Budgeted(Through):
+    """Its first pass has only the steps that are left of six."""
+
+    def __init__(self, pin, epoch, steps):
+        self.source, self.done = moved(pin, epoch, steps, batch_size=1), steps
+
+    def __iter__(self):
+        done, self.done = self.done, 0
+        return islice(self.source, 6 - done)
+
+
 RECIPES = {
+    "told its place once": lambda *given: DataLoader(Budgeted(*given), None),
     "wrapper": lambda pin, *place: Through(decoding, moved(pin, *place, batch_size=2)),
     "rows": rows_from,
     "seeking by itself": seeking_by_itself,

@@ -11,6 +11,7 @@ from hedgerow.torch.marks import Mark
 from hedgerow.torch.replays import Replay
 from hedgerow.torch.states import Frozen
 from hedgerow.torch.tracks import Ending
+from hedgerow.torch.undoing import chance_as_now
 
 _TRIAL_PASSES = 4
 
@@ -63,8 +64,14 @@ def _adopt(replay: Replay, final: Frozen) -> bool:
 
 
 def _keeps_something(replay: Replay, state: Frozen | None = None) -> bool:
-    """Whether pass after pass begins further on, or on other rows that no sampler chose. Chance seldom does that."""
-    firsts = (replay.first(state) for _ in range(_TRIAL_PASSES))
+    """Whether pass after pass begins further on, or on other rows that no sampler chose."""
+    undo = chance_as_now()
+
+    def first() -> Mark | None:
+        undo()
+        return replay.first(state)
+
+    firsts = (first() for _ in range(_TRIAL_PASSES))
     return all(one and other and _goes_on(one, other) for one, other in pairwise(firsts))
 
 

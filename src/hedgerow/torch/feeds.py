@@ -137,6 +137,13 @@ class Feed:
         """Whether the loader may have an iterator that cannot begin again."""
         return any(issubclass(type(each), Iterator) for each in self._held())
 
+    def wrappers(self) -> list[object]:
+        """What lies between the trainer and a dataset of ours."""
+        held = dict(self._paths())
+        found = [path for path, each in held.items() if issubclass(type(each), Ours)]
+        between = [held[above] for above in {path[:end] for path in found for end in range(len(path))}]
+        return [self.trainer.lightning_module, self.trainer.datamodule, *between]
+
     def rewound(self, start: int) -> ExitStack:
         stack = ExitStack()
         for _, each in list(self._paths()):

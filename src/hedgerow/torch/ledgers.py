@@ -23,6 +23,7 @@ from hedgerow.torch.positions import Pass, Position, checksum
 from hedgerow.torch.replays import Replay
 from hedgerow.torch.tallies import Tally
 from hedgerow.torch.tracks import Ending, Entry, Track
+from hedgerow.torch.undoing import attributes_as_now
 from hedgerow.torch.witnesses import Witness
 
 _TRIAL_STEPS = 32
@@ -367,11 +368,19 @@ class Ledger:
         is_known = any(seeks) and not (began.start and len(seeks) > 1)
         if not is_known or feed.holds_a_pass() or feed.takes_an_iterator():
             return
+        undo = attributes_as_now(feed.wrappers())  # One may have been told its place for one pass only.
+
+        def trial(steps: int) -> Mark | None:
+            try:
+                return read(steps)
+            finally:
+                undo()
+
         with feed.rewound(began.start):
-            one, other = (read(min(steps, _TRIAL_STEPS)) for _ in range(2))
+            one, other = (trial(min(steps, _TRIAL_STEPS)) for _ in range(2))
             is_as_then = all(it.ranks == began.ranks and it.start in (0, began.start) for it in feed.passes())
             if one and other and one.streams() == other.streams() and is_as_then:
-                mark = read(steps) if steps > _TRIAL_STEPS else one
+                mark = trial(steps) if steps > _TRIAL_STEPS else one
                 self._trained = _Step(Mark.saved(mark.plain())) if mark else self._trained
         feed.end_epoch()
 

@@ -79,6 +79,8 @@ class Scanner:
         self._snapshot, self._batch_size, self.dataset_schema = snapshot, batch_size, schema
         self._stored = stored_names(snapshot)
         self._where = None if where is None else parse(frozen(where)).with_columns(self._as_stored)
+        if isinstance(columns, dict):
+            columns = {name: frozen(expression) for name, expression in columns.items()}
         self._columns = schema.names if columns is None else deepcopy(columns)
         used = self._columns
         if isinstance(used, dict):
