@@ -6,6 +6,6 @@
 
 **Cause.** The last write stores the row anew, so `cuts._verdict` takes the reverted row for a correction that was changed back by hand.
 
-**Fix.** None yet.
+**Fix.** Such a row is left out and named. Its earlier rows are the same as if the column had been changed and changed back, since a revert stores none. So the name stays out, but the script, which wants the edit exported, still fails.
 
-**Test.** [A script](scripts/unrelated_correction_undoes_a_cuts_redaction.py).
+**Test.** `test_a_reverted_correction_and_an_unrelated_one_bring_no_word_back`, and [a script](scripts/unrelated_correction_undoes_a_cuts_redaction.py).

@@ -174,27 +174,34 @@ def test_a_reverted_edit_leaves_the_corrected_text(store, export, last):
     assert texts(export(store)[0]) == [last]
 
 
-@pytest.mark.parametrize(
-    ("export", "last"),
-    [
-        ("here", "turn left here"),
-        ("here", "turn left there"),
-        ("copy", "turn left there"),
-        pytest.param(
-            "copy",
-            "turn left here",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an equal row is not sent"),
-        ),
-    ],
-    indirect=["export"],
-)
-def test_a_text_counts_that_was_corrected_after_both_agreed_again(lab, tmp_path, export, last):
-    edit(store := load(lab, a="turn left here"), "turn right here")
+def correct_after_an_edit(lab, folder, last):
+    edit(store := load(lab, a="turn left here", b="plain"), "turn right here")
     store.pin("main", "edited")
-    store.copy("edited", hedgerow.connect(tmp_path / "0"))
+    store.copy("edited", hedgerow.connect(folder / "0"))
     correct(store, "turn right here")
     correct(store, last)
-    assert texts(export(store)[0]) == [last]
+    return store
+
+
+def test_a_text_counts_that_was_corrected_after_both_agreed_again(lab, tmp_path, export):
+    store = correct_after_an_edit(lab, tmp_path, "turn left there")
+    assert texts(export(store)[0]) == ["plain", "turn left there"]
+
+
+UNSENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an equal row is not sent")
+
+
+@pytest.mark.parametrize("export", ["here", pytest.param("copy", marks=UNSENT)], indirect=True)
+def test_one_that_goes_back_to_the_edited_words_is_named(lab, tmp_path, export):
+    rows, report = export(correct_after_an_edit(lab, tmp_path, "turn left here"))
+    assert texts(rows) == ["plain"] and [each.id for each in report.problems] == ["a"]
+
+
+def test_a_reverted_correction_and_an_unrelated_one_bring_no_word_back(lab, export):
+    edit(store := load(lab, a="Zelda", b="plain"), "[name]")
+    store.revert(correct(store, "[name]").id, "main")
+    store.branch("main").import_rows({"id": ["a"], "split": ["train"]}, replace=True)
+    assert [each.id for each in export(store)[1].problems] == ["a"]
 
 
 def test_a_supervision_with_a_list_of_languages_is_copied(store, tmp_path):

@@ -264,6 +264,8 @@ def _verdict(name: str, cell: str | None, said: str | None, pasts: list[_Past]) 
             return sent
     if found := _of_edit(name, cell, said, pasts):
         return found
+    if _of_edit(name, cell, said, pasts[: same[0] + 1]):
+        return "unclear"  # The column was changed back, or else reverted, and its rows do not show which.
     since = next(at for at, each in enumerate(pasts) if each.said and each.said[name] == said)
     kept = words_in(cell) - words_in(said)
     for at, each in reversed([(at, each) for at, each in enumerate(pasts) if each.said]):
