@@ -57,7 +57,7 @@ Models that had written none of the code listed these, under the labels below. A
 | W14 | A rebuild skips a holder that is copying | Fixed | `test_rebuilding_copies.py` |
 | W15 | A detach on a subset keeps no other rows' values out | Allowed | `undoing.md`: it takes the values that the branch has. `test_a_detach_keeps_out_just_what_the_branch_had_until_it_is_reverted` |
 | W16 | A table changes the times of a clip of 0.6.0 | Fixed in part | `test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio`. A start beside a duration [cannot be known](times-that-nothing-recorded.md): `test_so_does_the_start_of_one_that_0_6_cut_by_a_duration`† |
-| W17 | An export overrules an edit of `supervisions` | Fixed in part | `test_an_edit_of_the_supervisions_alone_is_exported`. A copy [misses a text that is changed back](bugs/cuts_later_correction_is_judged_by_an_earlier_edit.md): `test_a_text_counts_that_was_corrected_after_both_agreed_again`† |
+| W17 | An export overrules an edit of `supervisions` | Fixed in part | `test_an_edit_of_the_supervisions_alone_is_exported`. A copy [misses a text that is changed back](bugs/cuts_later_correction_is_judged_by_an_earlier_edit.md): `test_one_that_goes_back_to_the_edited_words_is_named`† |
 | W18 | Lightning obeys a stale `seek` | Fixed in part | `test_a_seek_that_is_left_from_the_last_epoch_is_refused`. The skipped `on_train_epoch_end`, and other versions of Lightning, were not tried. |
 | W19 | `unchanged` depends on the order of writes | Allowed | [Each count is true](leads-merges.md) by `concepts.md`: `test_counts_of_raced_merges.py`. |
 | W20 | DuckDB cuts nanoseconds | Fixed | `test_a_span_that_duckdb_would_cut_is_refused_to_it_but_not_to_arrow` |
