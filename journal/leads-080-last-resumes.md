@@ -17,4 +17,4 @@ A model resumed about 60 loaders under Lightning, from the steps and ends of an 
 
 ## Not tried
 
-Another number of ranks, spawned workers, Accelerate, a cluster, and a deep `where` of `enrich`.
+Another number of ranks, spawned workers, Accelerate and a cluster.
