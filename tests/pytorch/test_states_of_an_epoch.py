@@ -217,6 +217,15 @@ def test_no_new_pass_gets_an_old_ones_place_beside_any_loader(pin, path, kinds, 
     )
 
 
+@pytest.mark.parametrize("wrap", [lambda it: it, lambda it: Through(iter, it)])
+def test_a_count_does_not_add_to_a_seek_beside_a_plain_loader(pin, path, wrap):
+    def make(*place):
+        counted = StatefulLoader(wrap(moved(pin, *place, batch_size=2)), None)
+        return [counted, DataLoader(moved(pin, *place, batch_size=2, shuffle=1), None)]
+
+    assert_resumes(make, path, 3)
+
+
 def test_a_stale_seek_is_refused_beside_a_state(pin, path):
     def at(*place):
         return lambda *_: [in_order(pin), moved(pin, *place, batch_size=2)]

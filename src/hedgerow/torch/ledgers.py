@@ -17,7 +17,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.torch import resumes
 from hedgerow.torch.callers import caller
 from hedgerow.torch.endings import end_other_pass, end_pass
-from hedgerow.torch.feeds import Feed, is_stream, is_torchdatas, length_of
+from hedgerow.torch.feeds import Feed, Ours, is_stream, is_torchdatas, length_of
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Pass, Position, checksum
 from hedgerow.torch.replays import Replay
@@ -223,7 +223,20 @@ class Ledger:
         )
         if self._goes_back() or self._carries_over():
             self._loop._combined_loader_states_to_load, self.was_cut = [], False
+        elif self.is_inside and self._is_mixed and self._is_left_to_lightning:
+            self._load_beside_seeks(self._loop._combined_loader_states_to_load)
         type(self._loop)._load_combined_loader_states(self._loop)
+
+    def _load_beside_seeks(self, states: list[object]) -> None:
+        """Beside a loader with no state, each stream has its `seek`. torchdata's count would skip as many again."""
+        if len(states) == len(self._tracks):
+            entries = self._trained.entries if self._can_replay() else [Entry()] * len(states)
+            for track, entry, state in zip(self._tracks, entries, states, strict=True):
+                loader = track.loader
+                is_counted = _only_counts(loader) and is_stream(loader.dataset)
+                if not (is_counted and (entry.mark.places or isinstance(loader.dataset, Ours))):
+                    loader.load_state_dict(state)
+            self._loop._combined_loader_states_to_load = []
 
     def _tell_samplers(self, epoch: int) -> None:
         for loader in self._watched.flattened:
