@@ -6,6 +6,6 @@
 
 **Cause.** The `seek` is checked, but Lightning also loads the loader's state, by which torchdata skips the same count again.
 
-**Fix.** None yet.
+**Fix.** Inside an epoch and beside a loader with no state, torchdata's count of a hedgerow stream is not loaded. The `seek` alone moves it, and is checked.
 
-**Test.** `scripts/seek_and_state_both_skip_beside_a_plain_loader.py`
+**Test.** `tests/pytorch/test_states_of_an_epoch.py`, and `scripts/seek_and_state_both_skip_beside_a_plain_loader.py`
