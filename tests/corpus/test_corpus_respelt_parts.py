@@ -100,3 +100,9 @@ def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
     lab.store.create_branch("main").remove(list(lab.load(files, "x/t.csv", whole_recordings=whole)))
     longer = {"t.csv": "path,start,end\nx/r.wav,1.0,2.0\nx/r.wav,2.0,3.0\n"}
     assert list(lab.load(longer, "t.csv", whole_recordings=not whole)) == ["x/r.wav@2.0+1.0"]
+
+
+@pytest.mark.parametrize(("paths", "kept"), [(["1.wav", "2.wav"], 7), (["r.wav", "r.wav"], 3)])
+def test_integers_one_apart_place_clips_of_a_second_only_in_a_shared_recording(lab, paths, kept):
+    as_0_6_cut_them(lab, a=[1, 3], b=[2, 4], path=paths)
+    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == kept

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Collection
+from itertools import product
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +13,7 @@ from hedgerow.corpus import sound
 from hedgerow.corpus.cells import Cells
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.locate import Locator
-from hedgerow.corpus.names import DURATION_KEY, TIME_COLUMNS_KEY, is_audio_file, is_text_column
+from hedgerow.corpus.names import AUDIO_COLUMNS, DURATION_KEY, TIME_COLUMNS_KEY, is_audio_file, is_text_column
 from hedgerow.corpus.payloads import shape_of
 from hedgerow.corpus.times import seconds_in, span_columns
 
@@ -56,7 +57,8 @@ def bounds_among(names: Collection[str], ids: list[str], held: Held) -> set[str]
     if len(columns) < 2 or "payload" not in held.types or not (names := set(names).intersection(columns)):
         return set()
     asked = {*ids[:: 1 + len(ids) // _ROWS_TRIED], *held.first_ids(_ROWS_TRIED)}
-    rows = held.look_up(asked, [*columns, DURATION_KEY, TIME_COLUMNS_KEY]).values()
+    paths = [name for name in (*AUDIO_COLUMNS, "source") if held.types.get(name) == pa.string()]
+    rows = held.look_up(asked, [*columns, *paths, DURATION_KEY, TIME_COLUMNS_KEY]).values()
     tried = [row for row in rows if row.get(TIME_COLUMNS_KEY) is None]
     times = {name: np.array([seconds_in(row[name]) for row in tried], float) for name in columns}
     times = {name: column for name, column in times.items() if not np.isnan(column).all()}
@@ -64,15 +66,19 @@ def bounds_among(names: Collection[str], ids: list[str], held: Held) -> set[str]
     measured = np.array([seconds_in(row.get(DURATION_KEY)) for row in tried], float)
     seconds = np.where(np.isnan(measured), times.get("duration", np.nan), measured)
     within = np.where(np.isnan(measured), sound.WHOLE_WITHIN_S, _EXACT_S)
-    found, units = set[str](), np.array(_A_SECOND)[:, None]
-    ends = np.array(list(times.values()))[:, None] / units if times else ()
-    for name, column in times.items():
-        start = column / units
-        errors = np.abs(ends - start - seconds)
+    files = [(name, row[name]) for row in tried for name in paths if is_audio_file(row[name] or "")]
+    is_shared = len(set(files)) < len(files)
+    found, ends = set[str](), np.array(list(times.values()))
+    for (name, starts), unit in product(times.items(), _A_SECOND):
+        if not (is_late := starts > sound.ROUNDING_S * unit).any():  # From 0, any length would be an end.
+            continue
+        errors = np.abs((ends - starts) / unit - seconds)
         hits = errors <= within
-        is_late = (hits & (start > sound.ROUNDING_S)).any(-1)  # From 0, any length would be an end.
-        fits = is_late & (2 * hits.sum(-1) > (~np.isnan(errors)).sum(-1))
-        if others := [other for other, fit in zip(times, fits.any(-1), strict=True) if fit]:
+        fits = (hits & is_late).any(-1) & (2 * hits.sum(-1) > (~np.isnan(errors)).sum(-1))
+        if unit == 1 and not is_shared and not any("." in str(row[name]) for row in tried):
+            # Labels and counts are often a constant apart, and clips often have one length.
+            fits &= np.array([len(set(seconds[each].round())) > 1 for each in hits]) if fits.any() else False
+        if others := [other for other, fit in zip(times, fits, strict=True) if fit]:
             found |= {name, *others}
     return found.intersection(names)
 
