@@ -34,6 +34,8 @@ class Bucket:
     def _try(self, path, query, headers):
         if status := self.before(unquote(f"{path}?{query}".rstrip("?"))):
             said, body = {}, b"<Error><Code>Fault</Code></Error>"
+        elif path.split("/")[1] != "b":
+            status, said, body = 404, {}, b"<Error><Code>NoSuchBucket</Code></Error>"
         elif query:
             status, said, body = 200, {}, self._list(dict(parse_qsl(query)))
         else:

@@ -290,3 +290,11 @@ def test_nor_does_one_whose_headers_stay_too(plain, bucket):
     other = {"w.tar": tar(("a.wav", B), ("a.txt", "2"), ("b.wav", A), ("b.txt", "1"))}
     rows, _ = attempt(plain, bucket, "w.tar", "main", on_progress=lambda _: bucket.put(other))
     assert not [row for row in rows.values() if row["payload"] != {"1": A, "2": B}[row["txt"]]]
+
+
+def test_no_other_bucket_is_searched_for_a_tables_log(plain, bucket):
+    bucket.put({"x/t.parquet": parquet(id=["a"], payload=[A])})
+    asked = []
+    bucket.before = asked.append
+    assert import_corpus(plain.store, f"{bucket.root}/x", "main").added == 1
+    assert all(what.startswith(("/b/", "/b?")) for what in asked)

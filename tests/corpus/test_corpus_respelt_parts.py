@@ -106,3 +106,16 @@ def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
 def test_integers_one_apart_place_clips_of_a_second_only_in_a_shared_recording(lab, paths, kept):
     as_0_6_cut_them(lab, a=[1, 3], b=[2, 4], path=paths)
     assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == kept
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"a": [1, 3], "b": [2, 4], "path": ["r.wav"] * 2, "start": [5.0, 6.0], "end": [6.0, 7.0]},
+        {"a": [16_000] * 2, "b": [48_000] * 2},
+        {"a": [1.0] * 2, "b": [2.0] * 2},
+    ],
+)
+def test_nor_do_labels_beside_usual_times_or_constants(lab, columns):
+    as_0_6_cut_them(lab, **columns)
+    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == 7

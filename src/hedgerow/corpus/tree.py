@@ -139,7 +139,12 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
     folders = {Path(os.path.abspath(file)).parent: file for file in files}
     # A table's log lies just above its partitions.
-    above = set(folders).union(*(each.parents for each in folders))
+    above = {
+        up
+        for each in folders
+        for up in (each, *each.parents)
+        if mirror.bucket_of(up) == mirror.bucket_of(each)
+    }
     roots = {each.parent for each in above if "=" in each.name and "=" not in each.parent.name}
     marked = cache(lambda: set(map(_log_by_marks, folders.values())))
     for folder in sorted(above):

@@ -15,7 +15,7 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.names import AUDIO_COLUMNS, DURATION_KEY, TIME_COLUMNS_KEY, is_audio_file, is_text_column
 from hedgerow.corpus.payloads import shape_of
-from hedgerow.corpus.times import seconds_in, span_columns
+from hedgerow.corpus.times import seconds_in, span_columns, times_of
 
 _ROWS_TRIED = 32
 _A_SECOND = 1, 1000, 8000, 11_025, 16_000, 22_050, 24_000, 32_000, 44_100, 48_000, 96_000
@@ -67,7 +67,7 @@ def bounds_among(names: Collection[str], ids: list[str], held: Held) -> set[str]
     seconds = np.where(np.isnan(measured), times.get("duration", np.nan), measured)
     within = np.where(np.isnan(measured), sound.WHOLE_WITHIN_S, _EXACT_S)
     files = [(name, row[name]) for row in tried for name in paths if is_audio_file(row[name] or "")]
-    is_shared = len(set(files)) < len(files)
+    is_shared = len(set(files)) < len(files) and not any(map(times_of, tried))  # and nothing else says why
     found, ends = set[str](), np.array(list(times.values()))
     for (name, starts), unit in product(times.items(), _A_SECOND):
         if not (is_late := starts > sound.ROUNDING_S * unit).any():  # From 0, any length would be an end.
@@ -78,6 +78,8 @@ def bounds_among(names: Collection[str], ids: list[str], held: Held) -> set[str]
         if unit == 1 and not is_shared and not any("." in str(row[name]) for row in tried):
             # Labels and counts are often a constant apart, and clips often have one length.
             fits &= np.array([len(set(seconds[each].round())) > 1 for each in hits]) if fits.any() else False
+        for at in np.flatnonzero(fits & (hits.sum(-1) > 1)):  # Two constants, such as rates, place nothing.
+            fits[at] = np.ptp(ends[at, hits[at]]) + np.ptp(starts[hits[at]]) > 0
         if others := [other for other, fit in zip(times, fits, strict=True) if fit]:
             found |= {name, *others}
     return found.intersection(names)
