@@ -6,6 +6,6 @@
 
 **Cause.** `unrecorded.bounds_among` takes two columns for times if they lie a clip's length apart in most rows. Where all clips have one length, any two columns with that constant difference do.
 
-**Fix.** Whole seconds count as times only if the clips differ in length, or some rows name the same recording. Two columns with decimal points that lie a clip's length apart are still refused without `--times ignore`, since windows of one length look the same.
+**Fix.** Whole seconds count as times only if the clips differ in length, or some rows name the same recording and have no usual times. Two constants never count. Two varying columns with decimal points that lie a clip's length apart are still refused without `--times ignore`, since windows of one length look the same.
 
 **Test.** `test_integers_one_apart_place_clips_of_a_second_only_in_a_shared_recording`, in `tests/corpus/test_corpus_respelt_parts.py`, and `scripts/correction_of_a_label_is_refused_for_clips_of_one_length.py`.

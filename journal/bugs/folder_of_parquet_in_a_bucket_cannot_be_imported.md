@@ -6,6 +6,6 @@
 
 **Cause.** `tree.require_no_table_log` looks for a table's log in every folder above the files. Above the bucket, in the mirror, those names are other buckets.
 
-**Fix.** None yet.
+**Fix.** The search ends at the top of the file's bucket. The simulated bucket, which had answered for any name, now knows only its own.
 
-**Test.** `scripts/folder_of_parquet_in_a_bucket_cannot_be_imported.py`.
+**Test.** `test_no_other_bucket_is_searched_for_a_tables_log`, in `tests/corpus/test_corpus_faulty_sources.py`, and `scripts/folder_of_parquet_in_a_bucket_cannot_be_imported.py`.
