@@ -9,7 +9,7 @@ A model resumed about 60 loaders under Lightning, from the steps and ends of an 
 
 ## Seen, and left
 
-- With a checkpoint of 0.7.0 from inside an epoch, several shuffling `StatefulDataLoader`s are believed and give other rows. 0.7.0 refused some of those.
+- With a checkpoint of 0.7.0 from inside an epoch, several shuffling `StatefulDataLoader`s are believed and give other rows. 0.7.0 refused some of those. [That is fixed.](bugs/several_states_of_070_are_believed.md)
 - From such a checkpoint of an epoch's last step, several stateful loaders resume wrongly, as in 0.7.0.
 - A wrapper whose state lacks the generator of the `DataLoader` inside it gets another order after an epoch's end, as in 0.7.0.
 - With `reload_dataloaders_every_n_epochs`, a resumed epoch can have another order than an unbroken one, as in 0.7.0. Lightning seems to begin a new loader twice only in the unbroken run.

@@ -212,6 +212,16 @@ def test_so_does_one_of_a_loader_that_reads_otherwise_each_time(pin, path):
     assert fit(at(3), path)
 
 
+def test_several_shuffles_are_refused_a_checkpoint_of_0_7_as_they_were(pin, path):
+    def make(*_):
+        return [StatefulLoader(MapDataset(pin, ["n"]), 2, shuffle=True) for _ in range(2)]
+
+    fit(make, path, 3)
+    torch.save({name: part for name, part in torch.load(path).items() if name != "hedgerow"}, path)
+    with pytest.raises(hedgerow.InvalidInput, match="several loaders"):
+        fit(make, path)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checkpoint is that of a right one")
 def test_a_state_of_0_7_that_leads_to_other_rows_is_refused(pin, path):
     def ordered(seed):

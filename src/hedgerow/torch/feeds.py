@@ -213,6 +213,14 @@ def is_stream(dataset: object) -> bool:
     return isinstance(dataset, IterableDataset)
 
 
+def has_a_stock_order(loader: Any) -> bool:
+    """Whether it is torchdata's, and neither a sampler nor a stream of the program's own keeps its place."""
+    if not is_torchdatas(loader) or (is_stream(loader.dataset) and hasattr(loader.dataset, "state_dict")):
+        return False
+    samplers = (each for each in (loader.sampler, loader.batch_sampler) if each is not None)
+    return all(type(each).__module__.startswith(("torch.", "torchdata.")) for each in samplers)
+
+
 def is_torchdatas(loader: object) -> bool:
     return isinstance(loader, DataLoader) and type(loader).__module__.startswith("torchdata.")
 

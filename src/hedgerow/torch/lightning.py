@@ -14,7 +14,7 @@ from typing import Any
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch import ranks, resumes
-from hedgerow.torch.feeds import Feed, feeds, is_torchdatas
+from hedgerow.torch.feeds import Feed, feeds, has_a_stock_order, is_torchdatas
 from hedgerow.torch.ledgers import Ledger
 from hedgerow.torch.marks import Mark
 from hedgerow.torch.positions import Pass, Position
@@ -258,6 +258,8 @@ class _Fit:
         if self._is_restored:
             if self.ledger.is_unrestored():
                 raise InvalidInput(_TOO_EARLY)
+            if len(loaders := self.feed.loaders) > 1 and any(map(has_a_stock_order, loaders)):
+                raise InvalidInput(resumes.UNPROVEN_STATES)
             if self.feed.reads_ahead() and now.began.start != self._step * max(now.began.stride, 1):
                 raise InvalidInput(resumes.READ_AHEAD)
             return

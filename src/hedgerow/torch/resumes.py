@@ -50,6 +50,10 @@ READ_AHEAD = (
     "Lightning resumes inside an epoch, but the state of a loader with no length counts a batch that was read ahead"
     f" and never trained on: use a loader with no state, and seek(epoch, done), {_OR_ELSE}"
 )
+UNPROVEN_STATES = (
+    "Lightning resumes inside an epoch, but the checkpoint is from 0.7.0 or before, and nothing in it shows that the"
+    " states of several loaders lead to their next batches: resume from the end of an epoch"
+)
 NOTHING_LEFT = (
     "Lightning resumes inside an epoch, but the training loader gives none of the rest: seek a dataset that cycles to"
     f" its start rather than its end, {_OR_ELSE}"
