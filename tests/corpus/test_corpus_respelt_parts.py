@@ -119,3 +119,9 @@ def test_integers_one_apart_place_clips_of_a_second_only_in_a_shared_recording(l
 def test_nor_do_labels_beside_usual_times_or_constants(lab, columns):
     as_0_6_cut_them(lab, **columns)
     assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="windows that 0.6.0 cut look the same")
+def test_a_label_of_whole_clips_that_name_one_source_may_change(lab):
+    as_0_6_cut_them(lab, label=[1, 3], index=[0, 2], source=["tape.wav"] * 2)
+    assert lab.load({"t.csv": "id,label\nx,7\n"}, replace=True)["x"]["label"] == 7
