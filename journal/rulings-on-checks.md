@@ -125,3 +125,11 @@ A model that wrote none of them read each, and ran the old form of most changed 
 | `test_folder_mix_ups.py`, in `5494323e` | As strict | The refusal and its advice are the same. Each case demands one cause. |
 | `test_operated_storms.py`, in `1fff4133` | As strict | Only the search for a planted fault skips a storm that moved nothing, and it must still catch the fault within 20 seeds. |
 | The other tests that changed from `667260e5` to `a63b7ae7` | As strict or stricter | Expected failures became demands, tests moved, or cases were added. |
+
+A model that tested the imports, and wrote none of them, ruled on the changes after `a63b7ae7`. It ran the old form of the one test that lost lines.
+
+| change | ruling | how |
+| --- | --- | --- |
+| `test_export_of_edited_supervisions.py`, in `41b9d8d4` | Looser in one demand | A text that was changed and changed back had to be exported, and must now be left out and named. The old test was right, and fails. The refusal is the price of [keeping redacted words out](bugs/unrelated_correction_undoes_a_cuts_redaction.md), and is among the README's known issues. |
+| `simulated_sources.py` | Stricter | It knows no other bucket than its own. Answering for any had hidden [a failed import](bugs/folder_of_parquet_in_a_bucket_cannot_be_imported.md). |
+| The five other files | Stricter | They only gained cases. |
