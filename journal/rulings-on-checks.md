@@ -112,7 +112,7 @@ A model that wrote none of them read each, and ran the old form of most changed 
 | change | ruling | how |
 | --- | --- | --- |
 | `test_states_across_epochs.py`, in `b627f246` | Was looser, and is restored | The old test was right. Its constant state was replaced by one that changes, which hid [a wrong resume](bugs/state_that_never_changes_repeats_an_epoch.md). Both are now tested. |
-| `test_copy_back.py`, a second withdrawal | Looser in one demand | It wanted a clean merge, as one store gives, and now wants a `Conflict` that `prefer` settles. `copying.md` allows that. It still demands that the sample goes, now from both stores. |
+| `test_copy_back.py`, a second withdrawal | Looser in one demand | It wanted a clean merge, as one store gives, and now wants a `Conflict` that `prefer` settles. `copying.md` allows that. It still demands that the sample goes, now from both stores. The old demand has since come back, as an expected failure. |
 | `test_parted_journals.py`, a power cut | Stricter | The old test put the note back by hand, so no fix could pass it. `test_power_cuts.py` drops only what the real code has not synced, at 12 instants. |
 | `test_who_a_node_is.py` | As strict | The old test left out the question that a supervisor now asks. A copied folder must still be refused. |
 | `test_corpus_respelt_parts.py` | As strict | The old row lacked the `import/duration` that 0.6.0 attaches. A store that 0.6.0 made was refused the change, as is due. |
@@ -130,6 +130,6 @@ A model that tested the imports, and wrote none of them, ruled on the changes af
 
 | change | ruling | how |
 | --- | --- | --- |
-| `test_export_of_edited_supervisions.py`, in `41b9d8d4` | Looser in one demand | A text that was changed and changed back had to be exported, and must now be left out and named. The old test was right, and fails. The refusal is the price of [keeping redacted words out](bugs/unrelated_correction_undoes_a_cuts_redaction.md), and is among the README's known issues. |
+| `test_export_of_edited_supervisions.py`, in `41b9d8d4` | Looser in one demand | A text that was changed and changed back had to be exported, and must now be left out and named. The old test was right, and fails. The refusal is the price of [keeping redacted words out](bugs/unrelated_correction_undoes_a_cuts_redaction.md), and is among the README's known issues. The old demand has since come back, as an expected failure. |
 | `simulated_sources.py` | Stricter | It knows no other bucket than its own. Answering for any had hidden [a failed import](bugs/folder_of_parquet_in_a_bucket_cannot_be_imported.md). |
 | The five other files | Stricter | They only gained cases. |

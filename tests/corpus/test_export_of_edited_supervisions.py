@@ -197,6 +197,13 @@ def test_one_that_goes_back_to_the_edited_words_is_named(lab, tmp_path, export):
     assert texts(rows) == ["plain"] and [each.id for each in report.problems] == ["a"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reverted correction")
+@pytest.mark.parametrize("export", ["here"], indirect=True)
+def test_and_it_is_exported(lab, tmp_path, export):
+    rows, _ = export(correct_after_an_edit(lab, tmp_path, "turn left here"))
+    assert texts(rows) == ["plain", "turn left here"]
+
+
 def test_a_reverted_correction_and_an_unrelated_one_bring_no_word_back(lab, export):
     edit(store := load(lab, a="Zelda", b="plain"), "[name]")
     store.revert(correct(store, "[name]").id, "main")

@@ -81,15 +81,30 @@ def test_and_with_a_rerun_that_was_merged_as_unchanged(rerun):
         lab.merge("back", "main")
 
 
-@pytest.mark.parametrize("is_reverted_first", [True, False])
-def test_a_second_withdrawal_arrives_after_the_first_is_reverted(stores, is_reverted_first):
-    lab, laptop = stores
+def withdraw_in_both(lab, laptop):
     send(lab, "v1", laptop)
     lab.branch("main").remove(["a"])
     removal = laptop.create_branch("main", "v1").remove(["a"])
     send(laptop, "back", lab)
     lab.merge("back", "main")
     send(lab, "v2", laptop)
+    return removal
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hedgerow.Conflict, reason="a copied withdrawal conflicts with the revert"
+)
+def test_a_second_withdrawal_merges_cleanly_as_in_one_store(stores):
+    lab, laptop = stores
+    laptop.revert(withdraw_in_both(lab, laptop).id, "main")
+    laptop.merge("v2", "main")
+    assert laptop.snapshot("main").head()["id"].to_pylist() == ["b"]
+
+
+@pytest.mark.parametrize("is_reverted_first", [True, False])
+def test_a_second_withdrawal_arrives_after_the_first_is_reverted(stores, is_reverted_first):
+    lab, laptop = stores
+    removal = withdraw_in_both(lab, laptop)
     if is_reverted_first:
         laptop.revert(removal.id, "main")
         with pytest.raises(hedgerow.Conflict, match="'a' was withdrawn"):
