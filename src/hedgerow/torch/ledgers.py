@@ -234,7 +234,8 @@ class Ledger:
             for track, entry, state in zip(self._tracks, entries, states, strict=True):
                 loader = track.loader
                 is_counted = _only_counts(loader) and is_stream(loader.dataset)
-                if not (is_counted and (entry.mark.places or isinstance(loader.dataset, Ours))):
+                is_sought = isinstance(loader.dataset, Ours) and loader.dataset._next_start()
+                if not (is_counted and (entry.mark.places or is_sought)):
                     loader.load_state_dict(state)
             self._loop._combined_loader_states_to_load = []
 
