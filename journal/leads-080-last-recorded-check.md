@@ -34,3 +34,25 @@ Where changes overlapped, none waited for the last to end, and machines or whole
 - A node whose `objects/` has just gone logs a traceback when it is asked for its status.
 
 Not judged: timings, how soon garbage goes, buckets, parked refs, new addresses, suspended machines, and objects that must be pieced together.
+
+## After the last fixes of the cluster
+
+Another model that had written none of the code repeated the check at `5d43786d`, with new seeds. No confirmed write was lost, and no answer was wrong. Each judge caught all its 16 to 19 planted records, and each final `check` found nothing missing or damaged. One run of eight failed.
+
+| seed | nodes | stress on | faults and changes | records | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 601 | A folder | Three programs at once, power cuts and a full disk | 42 | 8,584 | Pass |
+| 603 | 3 to 4 | Data deleted under running nodes, and power cuts of all | 30 | 7,359 | Fail: not whole in 90 s |
+| 604 | 3 to 4 | Those, with old disks, and a restart when `status` asks | 28 | 6,261 | Pass, with three such restarts |
+| 607 | 1, then 3 to 4 | Clocks, replacements, and the only founder put back | 22 | 11,922 | Pass |
+| 605 | 3, then 5 to 6 | Clocks, damage, full disks, and old disks in power cuts of all | 22 | 10,501 | Pass |
+| 606 | 4 to 6 | Overlapping changes, dead machines, and deleted data | 27 | 5,286 | Pass |
+| 609 | 3, then 9 to 10 | Founders put back, old and empty disks, and a clock | 16 | 8,070 | Pass |
+| 615 | 15 to 16 | A power cut of all with six disks emptied, in a replacement, and seven wrong clocks | 15 | 4,141 | Pass |
+
+**The failure** is the cost of [the last fix of moved folders](bugs/move_that_leaves_out_the_lock_passes_for_a_deletion.md), and is among the README's known issues. One running node had its folder emptied, and became whole again. 18 s later a second lost its folder, and waited for a restart, which that driver never gives. The other three served on, with no failure to spare and 3,066 short of copies. Seeds 604 and 606 had a driver that restarts a node when it asks, so they are less strict there, and do not undo this verdict. In 604 only a second node's deletion needed a restart. In 606 none did.
+
+- That node's reason reads "moved while in use, or deleted when it may have been copied", which does not name the other node's deletion. While it waited, its journal's process failed and started again about 20 times.
+- A front once logged "Task exception was never retrieved" from `Cache.load`, when it could reach no leader.
+
+The runs on 9 and 15 nodes had a light load, and those with seeds 603, 604, 606 and 615 had fewer kinds of client. None had a bucket, TLS or declared zones.
