@@ -1,7 +1,7 @@
 """What a loader keeps from one epoch to the next outlives a resume between them."""
 
 import pickle
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -226,3 +226,20 @@ def test_one_that_moves_only_as_a_pass_ends_is_not_lost_on_other_ranks(pin, path
     fit(lambda *_: Windows(pin), path, "end")
     with pytest.raises(hedgerow.InvalidInput):
         fit(lambda *_: Windows(pin), path, rank=(0, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning restores the first rank's on each")
+def test_from_an_epochs_last_step_no_new_rank_gets_the_first_ones_state(pin, path, monkeypatch):
+    class Cursor(Sized):
+        def state_dict(self):
+            return {"at": self.at}
+
+    def resumed(rank):
+        for name, value in {"world_size": 2, "global_rank": rank, "is_global_zero": not rank}.items():
+            monkeypatch.setattr(f"lightning.Trainer.{name}", value)
+        (loader := Cursor(pin)).at = rank * ROWS // 2
+        return fit(lambda *_: loader, path, rank=(rank, 2))
+
+    fit(lambda *_: Cursor(pin), path, 3)
+    with suppress(hedgerow.InvalidInput):
+        assert resumed(0) != resumed(1)

@@ -243,3 +243,34 @@ def test_a_state_that_lacks_its_buffer_resumes_just_before_its_stream_wraps_roun
             return super().__iter__()
 
     assert_resumes(lambda *_: Wrapping(pin), path, 7, limit_train_batches=7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nine tenths of a pass count as a whole one")
+def test_a_place_in_the_first_tenth_shortens_no_epoch(pin, path):
+    class Sharded(Counting):
+        """Its first shard has one row, and its second all the others."""
+
+        def __iter__(self):
+            rows, first = MapDataset(self.pin, ["n"]), self.state.pop("first", 0)
+            for at in range(first, ROWS):
+                self.state["shard"] = min(at, 1)
+                yield default_collate([rows[at]])
+
+        def load_state_dict(self, state):
+            self.state = state | {"first": state["shard"]}
+
+    assert_resumes(lambda *_: Sharded(pin), path, "end")
+
+
+@pytest.mark.xfail(strict=True, raises=hedgerow.InvalidInput, reason="its passes seem to go on from a cursor")
+def test_a_loader_that_shuffles_by_a_generator_of_its_own_keeps_no_cursor(pin, path):
+    chance = random.Random(0)  # Both runs draw from it, so to the second it is as good as unseeded.
+
+    class Drawing(Counting):
+        def __iter__(self):
+            self.state["epoch"] += 1
+            rows = MapDataset(self.pin, ["n"])
+            return (default_collate([rows[at]]) for at in chance.sample(range(ROWS), ROWS))
+
+    fit(lambda *_: Drawing(pin), path, "end")
+    assert sorted(row for _, [row] in fit(lambda *_: Drawing(pin), path)) == list(range(ROWS))

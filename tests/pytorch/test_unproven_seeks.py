@@ -1,5 +1,6 @@
 """A `seek` is checked though the batches have no ids, the ranks are others, or the checkpoint is from 0.7.0."""
 
+from contextlib import suppress
 from itertools import count, islice
 from types import SimpleNamespace
 
@@ -231,3 +232,26 @@ def test_a_state_of_0_7_that_leads_to_other_rows_is_refused(pin, path):
     torch.save({name: part for name, part in torch.load(path).items() if name != "hedgerow"}, path)
     with pytest.raises(hedgerow.InvalidInput):
         fit(ordered(1), path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new passes get the old ones' counts")
+def test_several_states_of_0_7_from_an_epochs_last_step_shorten_no_epoch(pin, path):
+    def make(*_):
+        streams = (IterableDataset(pin, ["n"], batch_size=2, shuffle=n) for n in range(2))
+        return [StatefulLoader(Through(iter, each), None) for each in streams]
+
+    seen = fit(make, path, 8)
+    save_as_0_7(path)
+    with suppress(hedgerow.InvalidInput):
+        assert seen + fit(make, path) == fit(make)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its epoch cannot be read again")
+def test_a_wrong_seek_in_a_loaders_own_pass_is_refused_with_a_checkpoint_of_0_7(pin, path):
+    def at(done):
+        return lambda *_: DataLoader(seeking_by_itself(pin, 0, done), None)
+
+    fit(at(0), path, 3)
+    save_as_0_7(path)
+    with pytest.raises(hedgerow.InvalidInput):
+        fit(at(4), path)

@@ -153,6 +153,14 @@ def test_a_folder_is_made_again_only_if_an_unseen_copy_would_cost_nothing(voters
     assert others_keep_all(map, "a", deleted) is verdict
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both folders may have been copied unseen")
+def test_a_deleted_folder_is_made_again_though_another_running_node_has_lost_its_own(data, anchor):
+    map = SimpleNamespace(voters="abcde", layout=SimpleNamespace(f=2, machines="abcde"))
+    shutil.rmtree(data)
+    anchor.judge(others_keep_all(map, "a", {"b": False, "c": False, "d": False, "e": True}))
+    assert anchor.waiting_for is None
+
+
 @pytest.mark.parametrize("is_seen", [False, True])
 @with_rig("a")
 async def test_a_member_confirms_nothing_once_a_move_has_taken_the_lock_though_its_journal_is_in_place(
