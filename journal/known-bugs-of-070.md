@@ -180,11 +180,15 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | bug | test |
 | --- | --- |
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
-| A node whose folder is deleted may need a restart | None, since [it cannot rule out a move](moves-and-deletions.md) |
+| A node whose folder is deleted may need a restart | `test_a_deleted_folder_is_made_again_though_another_running_node_has_lost_its_own`†. [It cannot rule out a move](moves-and-deletions.md). |
 | After all nodes restart, writes wait for helpers that are still starting | `test_after_a_restart_a_write_waits_for_no_machine_but_one_holder`† |
 | A table of plain Parquet, whose log may be neither listed nor read, [cannot be known](bugs/log_that_could_not_be_listed_was_taken_for_none.md) | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
 | A change of audio alone, with no sign, [cannot be known](bugs/tar_is_replaced_with_no_sign.md) | `test_nor_does_one_whose_headers_stay_too`† |
-| A `seek` is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_is_refused_with_a_checkpoint_of_0_7`† |
+| A `seek` whose epoch cannot be read again is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_in_a_loaders_own_pass_is_refused_with_a_checkpoint_of_0_7`† |
+| Several stateful loaders skip rows after an epoch's last step that 0.7.0 saved | `test_several_states_of_0_7_from_an_epochs_last_step_shorten_no_epoch`† |
+| From an epoch's last step, [every new rank gets the first one's state](bugs/loader_loses_its_state_between_epochs.md) | `test_from_an_epochs_last_step_no_new_rank_gets_the_first_ones_state`† |
+| With no length, [a place in an epoch's first tenth is misjudged](a-loader-proves-its-place.md#between-two-epochs) | `test_a_place_in_the_first_tenth_shortens_no_epoch`† |
+| A loader with [an unseeded generator of its own](bugs/loader_that_shuffles_by_chance_cannot_resume_between_epochs.md) is refused between epochs | `test_a_loader_that_shuffles_by_a_generator_of_its_own_keeps_no_cursor`† |
 
 ## Checks that are still owed
 
