@@ -19,7 +19,10 @@ T = TypeVar("T")
 
 _PROMPT_S = 1.0
 _USAGE_S = 2.0
-RESTART = "a restart, since its data folder was moved while in use, or deleted when it may have been copied"
+RESTART = (
+    "a restart, since its data folder was moved while in use,"
+    " or deleted when it may have been copied or could not be spared"
+)
 """What a node waits for whose processes may answer, but can store nothing."""
 
 
