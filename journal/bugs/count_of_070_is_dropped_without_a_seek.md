@@ -6,6 +6,6 @@
 
 **Cause.** `Ledger._load_beside_seeks` drops the count of any dataset of ours, whether or not it has a `seek`.
 
-**Fix.** None yet.
+**Fix.** The count is dropped only if the dataset has a `seek` into the epoch.
 
-**Test.** [A script](scripts/count_of_070_is_dropped_without_a_seek.py).
+**Test.** `test_a_count_gives_way_only_to_a_seek_that_was_made`, and [a script](scripts/count_of_070_is_dropped_without_a_seek.py).
