@@ -211,6 +211,28 @@ def test_a_reverted_correction_and_an_unrelated_one_bring_no_word_back(lab, expo
     assert [each.id for each in export(store)[1].problems] == ["a"]
 
 
+def test_nor_does_a_redaction_that_is_reverted_and_made_again(lab, export):
+    stored = (
+        (store := load(lab, a="I am Zelda", b="plain"))
+        .snapshot("main")
+        .get(["a"], ["id", "text", "supervisions"])
+    )
+    [row] = stored.to_pylist()
+    row["text"] = row["supervisions"][0]["text"] = "I am [name]"
+    both = store.branch("main").import_rows(stored.from_pylist([row], stored.schema), replace=True)
+    store.revert(both.id, "main")
+    edit(store, "I am [name]")
+    assert [each.id for each in export(store)[1].problems] == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut's rows do not show which were reverted")
+def test_nor_does_a_correction_of_the_side_whose_redaction_was_reverted(lab, export):
+    edit(store := load(lab, a="I is Zelda", b="plain"), "I is [name]")
+    store.revert(correct(store, "I is [name]").id, "main")
+    correct(store, "I am Zelda")
+    assert "Zelda" not in str(export(store)[0])
+
+
 def test_a_supervision_with_a_list_of_languages_is_copied(store, tmp_path):
     [row] = store.snapshot("main").get(["a"], ["id", "text", "supervisions"]).to_pylist()
     row["supervisions"][0]["language"] = ["en", "cy"]

@@ -268,6 +268,8 @@ def _verdict(name: str, cell: str | None, said: str | None, pasts: list[_Past]) 
         return "unclear"  # The column was changed back, or else reverted, and its rows do not show which.
     since = next(at for at, each in enumerate(pasts) if each.said and each.said[name] == said)
     kept = words_in(cell) - words_in(said)
+    if kept and any(it.said and it.said[name] == it.columns[name] == cell for it in pasts[:since]):
+        return "unclear"  # It has its first words again, and a revert may have put them back.
     for at, each in reversed([(at, each) for at, each in enumerate(pasts) if each.said]):
         column, then = each.columns[name], each.said[name]
         if column == then:
