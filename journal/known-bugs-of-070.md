@@ -131,7 +131,7 @@ Models that had written none of the code listed these, under the labels below. A
 
 ## The testers' scripts
 
-All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each.
+All 75 for merges, `enrich`, links, copies, imports and training gave the right answer on `7b0a63ff`, in one run each. They did so again at the end: those for imports and links on `5ae2473d`, and the others on `26158eeb`.
 
 Of the 48 for journals, moves, bounds and waits, 47 ran on `667260e5`, up to five at once on four cores. 41 were right at the first try. The others:
 
@@ -182,6 +182,12 @@ Their accounts are in [`unreleased/bugs/`](unreleased/bugs). Its open loss and w
 | Writes are lost [during a move to another disk](moves-and-deletions.md#writes-during-the-move) | `test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk`† |
 | A node whose folder is deleted may need a restart | `test_a_deleted_folder_is_made_again_though_another_running_node_has_lost_its_own`†. [It cannot rule out a move](moves-and-deletions.md). |
 | After all nodes restart, writes wait for helpers that are still starting | `test_after_a_restart_a_write_waits_for_no_machine_but_one_holder`† |
+| [A second exchange of addresses](bugs/second_exchange_of_addresses_elects_no_leader.md) elects no leader | `test_and_so_they_may_a_second_time`† |
+| An export holds [a word whose redaction was reverted on one side](bugs/redaction_made_again_after_a_revert_is_undone.md) | `test_nor_does_a_correction_of_the_side_whose_redaction_was_reverted`† |
+| A cut whose text was changed back is left out of an export | `test_and_it_is_exported`† |
+| A second withdrawal that is copied conflicts needlessly | `test_a_second_withdrawal_merges_cleanly_as_in_one_store`† |
+| Parts after a damaged page of Ogg are left out | `test_nor_those_well_after_it`† |
+| A resumed epoch has another order, in [two cases](leads-080-last-resumes.md#seen-and-left) | None |
 | A table of plain Parquet, whose log may be neither listed nor read, [cannot be known](bugs/log_that_could_not_be_listed_was_taken_for_none.md) | `test_a_table_is_refused_though_nothing_above_its_data_may_be_seen`† |
 | A change of audio alone, with no sign, [cannot be known](bugs/tar_is_replaced_with_no_sign.md) | `test_nor_does_one_whose_headers_stay_too`† |
 | A `seek` whose epoch cannot be read again is believed with a checkpoint of 0.7.0 | `test_a_wrong_seek_in_a_loaders_own_pass_is_refused_with_a_checkpoint_of_0_7`† |

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** [A script](scripts/second_exchange_of_addresses_elects_no_leader.py).
+**Test.** `test_and_so_they_may_a_second_time`, an expected failure, and [a script](scripts/second_exchange_of_addresses_elects_no_leader.py).

@@ -42,6 +42,14 @@ def test_a_bad_page_keeps_out_only_the_parts_from_there_on(lab, kind):
     assert list(parts(lab, damaged, {1.5: 2.5, 17.0: 17.5})) == ["1.5"]
 
 
+@pytest.mark.xfail(strict=True, raises=BadRow, reason="decoding from the start loses count at that page")
+def test_nor_those_well_after_it():
+    data = OGG["Vorbis"]()
+    at = data.index(b"OggS", len(data) // 2) + 300
+    damaged = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
+    assert is_alike(cutting.cut(damaged, LATE), cutting.cut(data, LATE))
+
+
 def test_the_first_of_two_joined_streams_of_opus_is_cut():
     first = made("ogg", "libopus", 4, 48_000)
     assert is_alike(cutting.cut(first + made("ogg", "libopus", 4, 48_000), EARLY), cutting.cut(first, EARLY))

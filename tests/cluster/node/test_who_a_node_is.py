@@ -194,6 +194,16 @@ def test_founders_with_no_name_may_exchange_their_first_addresses(tmp_path, host
             assert [it.host for it in LiveMap(after, me, known, None).nodes.values()] == list(hosts)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of them take a wrong reading of the file")
+def test_and_so_they_may_a_second_time(tmp_path):
+    before, map = grown(tmp_path)
+    joined(before, map)
+    after, ids, map = parse(tmp_path, "cba", "d"), [it.id for it in map.machines], told(map, "bcad")
+    for host in "cbad":
+        me = started(after, host, map, dict(zip("cbad", ids, strict=True)))
+        assert [it.host for it in LiveMap(after, me, map, None).nodes.values()] == list("cbad")
+
+
 @pytest.mark.parametrize("marks", [{"a": "a"}, {"a": None}, {}])
 def test_but_only_if_the_node_at_the_old_address_has_anothers_folder(tmp_path, monkeypatch, marks):
     monkeypatch.setattr(admission, "_EXCHANGE_SECONDS", 0)
