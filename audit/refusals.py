@@ -60,7 +60,7 @@ class Refusals:
         history = self.history
         (_, merged), name = history[merge].parents, history[merge].source
         commit = history.last_change(commit)
-        while commit != merged and name and history[commit].branch == name:
+        while commit != merged and name and history[commit].name == name:
             commit = history[commit].parents[0]
         return commit == merged
 

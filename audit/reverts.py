@@ -32,12 +32,16 @@ class Commit(NamedTuple):
     parents: tuple[str, ...] = ()
     reverted: str | None = None
     source: str | None = None  # the name that a merge was given
-    branch: str | None = None  # on which it was made
+    branch: str | None = None  # on which it was made; "#" and a number tell apart those of one name
     stands_for: str | None = None  # Law 4: a commit that changed nothing is as good as its parent.
     standing: Mapping[str, str] = {}
     had: Mapping[str, Revert] = {}  # all in its history that concern a merge, on whichever branch
     wholes: tuple[State, ...] = ()  # of the subsets among its first parents
     declared: Mapping[str, str] = {}  # the types of the keys that it has from a subset, with no value
+
+    @property
+    def name(self) -> str:
+        return (self.branch or "").partition("#")[0]
 
     def schema(self) -> dict[str, str]:
         return {**self.declared, **{key: min(types) for key, types in self.state.types().items()}}

@@ -106,7 +106,7 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
     model, blames, doubts, races = replay = _Replay(Model(lambda block: block.size), [], [], Races())
     for line in history.lines.values():
         if line.heads and not line.created.request.source:
-            model.add_root(line.heads[0], line.created.request.ref.partition("#")[0])
+            model.add_root(line.heads[0], line.created.request.ref)
     for commit in TopologicalSorter({id: _rests_on(op) for id, op in history.commits.items()}).static_order():
         op = history.commits.get(commit)
         if op is None:
@@ -120,8 +120,9 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
         outcome = fits[min(picks.get(commit, 0), len(fits) - 1)]
         doubts += [(commit, at) for at, each in enumerate(fits) if at and _differ(each.state, fits[0].state)]
         state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
-        names = (ref and ref.partition("#")[0] for ref in (request.source, request.ref))
-        model.add(commit, reply.parents, state, *names)
+        model.add(
+            commit, reply.parents, state, request.source and request.source.partition("#")[0], request.ref
+        )
         promise = 3 if request.kind == "attach" else 5
         if outcome.error:
             rivals = (outcome.rivals or [])[:4]

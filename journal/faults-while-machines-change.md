@@ -78,7 +78,10 @@ The next two had [the index's earlier saves](bugs/a_restart_reads_every_recent_s
 | 811 | 15 | 480 | | **Too slow:** a p99 of 1.81 s. The longest gap was 3.0 s. 102 faults, 89,140 calls. |
 | 811 | 15 | 100 | `add`, `restart all` | **Too slow:** no second gap after one restart, and one of 5.5 s after the other. A gap of 3.4 s with no fault, and a p99 of 3.07 s. |
 
-**811 is still open at 480 s.** Neither long run drew a restart, since the draws depend on who leads. Their p99 may be the machine's, as the leaders of the first short run with restarts kept resigning for want of a core, but no run on quiet cores has shown that.
+Neither long run drew a restart, since the draws depend on who leads. Their p99 may be the machine's, as the leaders of the first short run with restarts kept resigning for want of a core.
 After a restart most holders now read 20 to 300 writes, and not all. They still take about 3.5 s for 20, which is unexplained. It may be the wait for helpers that are still starting.
+
+**On 26 cores of its own,** `6891ace3` ran 811 for 480 s once more: 144 faults, 119,397 calls, and a p99 of 0.08 s. Nothing was too slow, and no object was short. The longest gap was 14.8 s, at a restart of all nodes, and the next 5.5 s.
+It **failed** on one answer, a revert's `Conflict`, for which [the model was at fault](bugs/model_took_two_branches_of_one_name_for_one.md). The run was not repeated.
 
 Three checks are still looser than they could be. A gap near a restart of all nodes has only the clients' timeout. Declared zones, rebuilds and lasting harm in a change must be asked for. A denied revert on a reused name is not sent again.

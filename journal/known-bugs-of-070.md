@@ -21,7 +21,7 @@ Models that had written none of the code listed these, under the labels below. A
 | F1 | Emptied index holders stop the store | Fixed in part | `test_spares.py`. With [spare runs](spare-runs.md) it serves after 23 s, and not 65, of which 17 are the start. `check` found 250,270 objects whole. A million, and 13 machines, were not tried. See H5. |
 | F2 | A supervision's omitted field is lost | Fixed | `test_a_supervision_keeps_what_it_omits` |
 | F3 | Stale founders answer | As D1 | |
-| F4 | Replacing six of 15 nodes is slow | Fixed in part | The dialling is fixed: `test_redials.py`. With seed 811 the move ended in time, but [two runs of 480 s](faults-while-machines-change.md#the-runs-of-080) failed the new limit on the p99 of merges. That is open, with no expected failure. |
+| F4 | Replacing six of 15 nodes is slow | Fixed in part | The dialling is fixed: `test_redials.py`. With seed 811 the move ended in time. [Two runs of 480 s](faults-while-machines-change.md#the-runs-of-080) failed the new limit on the p99 of merges on overloaded cores, and one on its own cores had 0.08 s. A million objects were not tried. |
 | F5 | Journals' loops are held | Fixed | The cause was [handshakes](unreleased/bugs/handshakes_held_the_journals_loop.md): `test_crowd_of_dials.py`. A run of seed 811 had no hold. |
 | F6 | A death costs two batches | Fixed | `test_fn_gets_a_batch_only_once_the_last_is_committed`. The test that failed is unchanged. |
 | F7 | The founder's test fails at 10 ticks | Fixed | It runs at 10 and 30, but at 10 its message comes sooner. The late one is in `test_a_founder_that_has_started_a_stale_journal_stops_for_good_at_one_word_from_a_later_voter`. |
