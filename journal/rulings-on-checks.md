@@ -133,3 +133,10 @@ A model that tested the imports, and wrote none of them, ruled on the changes af
 | `test_export_of_edited_supervisions.py`, in `41b9d8d4` | Looser in one demand | A text that was changed and changed back had to be exported, and must now be left out and named. The old test was right, and fails. The refusal is the price of [keeping redacted words out](bugs/unrelated_correction_undoes_a_cuts_redaction.md), and is among the README's known issues. The old demand has since come back, as an expected failure. |
 | `simulated_sources.py` | Stricter | It knows no other bucket than its own. Answering for any had hidden [a failed import](bugs/folder_of_parquet_in_a_bucket_cannot_be_imported.md). |
 | The five other files | Stricter | They only gained cases. |
+
+Another model, which wrote none of them, ruled on the changes after `650b8453`.
+
+| change | ruling | how |
+| --- | --- | --- |
+| [The model's branches of one name](bugs/model_took_two_branches_of_one_name_for_one.md) | As strict | The checker was wrong by `undoing.md`, law 2 and `format.md`. It now allows only the `Conflict`, with that cell. The new test covers the model, and not how `faults/contents.py` feeds it. |
+| The other tests | As strict | They gained cases and expected failures. |
