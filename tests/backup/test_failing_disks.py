@@ -2,6 +2,8 @@
 
 import errno
 import os
+import threading
+import time
 
 import pytest
 from test_backup import objects, state, store  # noqa: F401
@@ -25,6 +27,26 @@ def test_a_failed_sync_leaves_nothing_that_counts(store, tmp_path, monkeypatch, 
     with pytest.raises(hedgerow.HedgerowError, match="never finished"):
         hedgerow.restore(tmp_path / "backup", tmp_path / "early")
     assert store.backup(tmp_path / "backup").objects == len(objects(tmp_path / "store"))
+
+
+def test_no_write_outlives_a_run_that_failed(store, tmp_path, monkeypatch):  # noqa: F811
+    first, second_began, under_way = threading.Lock(), threading.Event(), set()
+
+    def fail_one_beside_others(descriptor):
+        if "/incoming/" not in os.readlink(f"/proc/self/fd/{descriptor}"):
+            return
+        if first.acquire(blocking=False):
+            assert second_began.wait(30)
+            raise OSError(errno.EIO, "the write failed")
+        under_way.add(descriptor)
+        second_began.set()
+        time.sleep(0.3)
+        under_way.remove(descriptor)
+
+    monkeypatch.setattr(os, "fsync", fail_one_beside_others)
+    with pytest.raises(hedgerow.Unavailable, match="the write failed"):
+        store.backup(tmp_path / "backup")
+    assert not under_way
 
 
 @pytest.mark.parametrize("least_joined", [1, 64], ids=["joined", "apart"])

@@ -10,10 +10,11 @@ written, and earlier releases did not sync each file. So such a file counts only
 import asyncio
 import os
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -27,6 +28,7 @@ from hedgerow.storage.objects import Bytes, Span, epoch_of
 from hedgerow.storage.refs import Refs
 from hedgerow.storage.syncing import sync_file_system, sync_folder, syncs_whole
 
+T = TypeVar("T")
 Group: TypeAlias = int | str
 """An epoch, for the objects that have files of their own, or the name of a joined file."""
 
@@ -52,6 +54,15 @@ class CheckedObjects(JoinedObjects):
         self._waiting: dict[str, Bytes] = {}
         self._waiting_bytes = 0
         self._writing, self._mending = asyncio.Lock(), asyncio.Lock()
+        self._is_closed = False
+        self._writes_under_way = 0
+        self._write_ended = threading.Condition()
+
+    def close(self) -> None:
+        """Wait for the writes that have begun, and begin no more. Cancelling a task does not stop its thread."""
+        with self._write_ended:
+            self._is_closed = True
+            self._write_ended.wait_for(lambda: not self._writes_under_way)
 
     async def inspect(self, refs: Refs, reads_all: bool) -> bool:
         """Whether all is as the last whole run left it. Call it before any put."""
@@ -135,6 +146,21 @@ class CheckedObjects(JoinedObjects):
         for file in (changed := super().remove_joined(names)):
             self._sums[_group(file)] = _print(_group(file), os.stat(file)) if os.path.exists(file) else 0
         return changed
+
+    async def _in_thread(self, purpose: str, work: Callable[[], T]) -> T:
+        def write() -> T:
+            with self._write_ended:
+                if self._is_closed:
+                    raise Unavailable(f"the backup to {self.path.parent} has ended")
+                self._writes_under_way += 1
+            try:
+                return work()
+            finally:
+                with self._write_ended:
+                    self._writes_under_way -= 1
+                    self._write_ended.notify()
+
+        return await super()._in_thread(purpose, write if purpose == "write" else work)
 
     async def _replace_loose(self, found: Mapping[str, Bytes]) -> None:
         await self._in_thread(

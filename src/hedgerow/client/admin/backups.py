@@ -5,7 +5,7 @@ import fcntl
 import os
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -129,7 +129,8 @@ def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
             raise InvalidInput(f"another backup to {folder} is running") from None
         refs = SqliteRefs(folder / "refs.sqlite")
         try:
-            yield refs, CheckedObjects(folder / "objects")
+            with closing(CheckedObjects(folder / "objects")) as objects:
+                yield refs, objects
         finally:
             run(refs.close())
             fcntl.flock(lock, fcntl.LOCK_UN)  # A child that was forked meanwhile shares the lock.
