@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 DEFAULT_PORT = 7400
 PROTOCOL = 6
-"""Raise it with any change to the messages. Clients and nodes refuse to talk to those with another."""
+"""Of clients' requests. These and their answers change only by addition, so that clients of 0.8.0 work."""
+NODE_PROTOCOL = 7
+"""Of the messages among nodes. Nodes refuse to talk to those with another."""
 MAP_HEADER = b"hedgerow-map"
 
 

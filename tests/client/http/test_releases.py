@@ -35,6 +35,6 @@ def test_a_node_of_another_release_gets_no_answer(shared_cluster, monkeypatch):
             await peers.close()
 
     assert asyncio.run(ask())
-    monkeypatch.setattr(frames, "PROTOCOL", 1)
+    monkeypatch.setattr(frames, "NODE_PROTOCOL", 1)
     with pytest.raises(hedgerow.Unavailable):
         asyncio.run(ask())

@@ -9,7 +9,7 @@ import psutil
 import pytest
 from operator_rig import eventually
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cli.status import _state
 from hedgerow.cluster.calls import peers
 from hedgerow.cluster.map.first import first_map
@@ -109,7 +109,7 @@ def test_a_node_has_failed_while_the_read_of_one_copy_hangs(tmp_path, monkeypatc
     async def main():
         survey = Survey(cluster, Peers())
         async with survey._supervisors as supervisors:
-            supervisors.status = lambda _: asyncio.sleep(0, Status("a", 1, True, {}, PROTOCOL))
+            supervisors.status = lambda _: asyncio.sleep(0, Status("a", 1, True, {}, NODE_PROTOCOL))
             supervisors.usage = lambda _: asyncio.sleep(0)
             assert "blobs" not in (await survey.report(me)).stopped
             reading = asyncio.ensure_future(FETCH.call(Peers(), me, ["0" * 48]))

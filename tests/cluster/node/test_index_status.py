@@ -9,7 +9,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import asdict
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cli.status import _state
 from hedgerow.cluster.journal import Status
 from hedgerow.cluster.map.first import first_map
@@ -33,7 +33,7 @@ def surveyed(monkeypatch, positions, logged=900):
         return msgpack.encode(position)
 
     async def supervisor(node):
-        return protocol.Status(node.name, 1, True, {}, PROTOCOL)
+        return protocol.Status(node.name, 1, True, {}, NODE_PROTOCOL)
 
     async def usage(_):
         return SimpleNamespace(

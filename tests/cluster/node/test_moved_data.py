@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster import local
 from hedgerow.cluster.node.anchor import Anchor, others_keep_all
 from hedgerow.cluster.node.folder_lock import FolderLock
@@ -181,7 +181,7 @@ def test_a_node_that_needs_a_restart_does_not_serve_though_all_its_processes_ans
     tmp_path, monkeypatch, wait
 ):
     cluster = setup.create(tmp_path, {"data": "data"}, [{"host": "a"}])
-    status, supervisors = Status("a", 1, True, {}, PROTOCOL, wait, is_voter=True), AsyncMock()
+    status, supervisors = Status("a", 1, True, {}, NODE_PROTOCOL, wait, is_voter=True), AsyncMock()
     supervisors.status.return_value, supervisors.statuses.return_value = status, [status]
     supervisors.usage.return_value, supervisors.__aenter__.return_value = MagicMock(), supervisors
     for name in "_member", "_copies", "_position", "_queues":

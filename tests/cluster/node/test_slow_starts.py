@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from hedgerow.cluster import local
-from hedgerow.cluster.node.protocol import PROTOCOL, Status
+from hedgerow.cluster.node.protocol import NODE_PROTOCOL, Status
 from hedgerow.cluster.settings import setup
 
 WAIT = "the journal's member in b"
@@ -21,8 +21,8 @@ def test_up_waits_for_a_journal_that_has_yet_to_answer_unless_it_has_failed(
         clock.now = next(seconds)
         serves = clock.now > 60
         return [
-            Status("a", 1, True, {}, PROTOCOL, is_voter=serves, waiting_for=None if serves else WAIT),
-            Status("b", 2, True, restarts, PROTOCOL, is_voter=serves),
+            Status("a", 1, True, {}, NODE_PROTOCOL, is_voter=serves, waiting_for=None if serves else WAIT),
+            Status("b", 2, True, restarts, NODE_PROTOCOL, is_voter=serves),
         ]
 
     seconds, clock = count(0, 10), SimpleNamespace(now=0, monotonic=lambda: clock.now)

@@ -6,13 +6,15 @@ import pytest
 from aiohttp import web
 from test_status_of_links import create
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.secrets import Secrets
 
 
-@pytest.mark.parametrize(("protocol", "age"), [(PROTOCOL - 1, "an earlier"), (PROTOCOL + 1, "a later")])
+@pytest.mark.parametrize(
+    ("protocol", "age"), [(NODE_PROTOCOL - 1, "an earlier"), (NODE_PROTOCOL + 1, "a later")]
+)
 def test_a_node_whose_answers_have_other_fields_is_down(tmp_path, protocol, age):
     cluster = create(tmp_path, "abc")
     (secrets := Secrets(cluster.secrets)).certify(["127.0.0.1"])

@@ -13,7 +13,7 @@ from enum import IntEnum
 from io import BytesIO
 from typing import TypeAlias, cast
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster.calls.traffic import BYTES, MESSAGES, SENDS, counts
 from hedgerow.storage.objects import Bytes
 
@@ -50,7 +50,7 @@ class Kind(IntEnum):
 
 def greeting(secret: str) -> bytes:
     """Nodes of another release fail it, as strangers do. Their supervisors say why."""
-    return f"{PROTOCOL} {secret}".encode()
+    return f"{NODE_PROTOCOL} {secret}".encode()
 
 
 def size_of(body: Body) -> int:

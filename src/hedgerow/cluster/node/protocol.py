@@ -9,7 +9,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster.calls.dialling import Resolver
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
@@ -92,9 +92,9 @@ class Status(msgspec.Struct):
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""
-        if self.protocol == PROTOCOL:
+        if self.protocol == NODE_PROTOCOL:
             return None
-        age = "an earlier" if self.protocol < PROTOCOL else "a later"
+        age = "an earlier" if self.protocol < NODE_PROTOCOL else "a later"
         return f"every node to run the same release of hedgerow: {self.name} runs {age} one"
 
 

@@ -16,7 +16,7 @@ from typing import NoReturn
 import msgspec
 from aiohttp import web
 
-from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster import journal
 from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.map import changes
@@ -265,7 +265,9 @@ class _Supervisor:
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
     async def _status(self) -> Status:
-        status = Status(self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts), PROTOCOL)
+        status = Status(
+            self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts), NODE_PROTOCOL
+        )
         status.waiting_for, status.disk_seconds = self._waiting_for(), self._disk.longest_seconds
         status.file, status.serial = self._file, self._me.serial
         status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
