@@ -112,27 +112,30 @@ def test_a_supervision_keeps_what_it_omits(lab, seed, removed):
         assert found == correct(lab, cut(*model), into=f"whole-{turn}")
 
 
-def test_a_supervision_keeps_the_speaker_that_a_table_gave_its_row(lab):
+def test_a_supervision_must_give_a_speaker_that_a_table_has_changed(lab):
     correct(lab, cut(ONE, TWO))
-    lab.load({"t.csv": "id,speaker\na,bo\n"}, "t.csv", replace=True)
-    row = correct(lab, cut({"speaker": "bo"}, {"text": "2"}))["a"]
+    before = lab.load({"t.csv": "id,speaker\na,bo\n"}, "t.csv", replace=True)
+    assert correct(lab, cut({"speaker": "bo"}, {"text": "2"})) == before
+    assert "give 'speaker' in each supervision" in lab.complaints()
+    row = correct(lab, cut({"speaker": "bo"}, {"speaker": "bo", "text": "2"}))["a"]
     assert (row["speaker"], row["text"]) == ("bo", "one 2")
     assert [one["speaker"] for one in row["supervisions"]] == ["bo", "bo"]
 
 
 @pytest.mark.parametrize(
-    ("table", "second", "name"),
-    [("id\na\n", {"id": "other", "text": "2"}, "speaker"), ("id,text\na,uno dos\n", {}, "text")],
+    ("table", "second", "cause"),
+    [
+        ("id\na\n", {"id": "other", "text": "2"}, "some of its supervisions give 'speaker'"),
+        ("id,text\na,uno dos\n", {}, "give 'text' in each supervision"),
+    ],
 )
-def test_a_cut_is_reported_if_nothing_says_what_a_supervision_omits(lab, table, second, name):
+def test_a_cut_is_reported_if_nothing_says_what_a_supervision_omits(lab, table, second, cause):
     correct(lab, cut(ONE, TWO))
     before = lab.load({"t.csv": table}, "t.csv", replace=True)["a"]
     fix = {"text": "1", "speaker": "ann"}, second
     rows = correct(lab, cut(*fix), cut(*fix, id="new"))
     assert rows["a"] == before and rows["new"]["speaker"] is None
-    assert (
-        lab.left_out() == [("c.jsonl", 1)] and f"some of its supervisions give {name!r}" in lab.complaints()
-    )
+    assert lab.left_out() == [("c.jsonl", 1)] and cause in lab.complaints()
 
 
 def test_a_cut_is_reported_if_its_supervisions_were_not_stored(lab):
