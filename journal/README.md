@@ -185,6 +185,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 
 | entry | decision | status |
 | --- | --- | --- |
+| [lanes](lanes.md) | Tests that start processes or watch a clock run on cores of their own. | Stands |
 | [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands, but its model is now that of the second checker. Its runs were of 0.3.0 and earlier. |
 | [disagreements](disagreements.md) | Where two documents disagreed, the stronger reading holds. | Stands |
 | [stricter-checkers](stricter-checkers.md) | A stall fails the fault test, and the audit demands one answer to each question. | Stands |

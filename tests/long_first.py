@@ -17,9 +17,7 @@ _seconds = Counter()
 
 
 def pytest_addoption(parser):
-    parser.addoption(
-        "--record-long", action="store_true", help=f"write {RECORD.name}, after a run of all tests"
-    )
+    parser.addoption("--record-long", action="store_true", help=f"write {RECORD.name}, after the run")
 
 
 @pytest.hookimpl(trylast=True)
@@ -51,5 +49,10 @@ def pytest_runtest_logreport(report):
 
 def pytest_terminal_summary(config):
     if config.getoption("--record-long"):
-        long = {test: round(took) for test, took in _seconds.most_common() if took >= LONG_SECONDS}
+        seconds = Counter({**json.loads(RECORD.read_text()), **_seconds})  # Each lane keeps the other's.
+        long = {
+            test: round(took)
+            for test, took in seconds.most_common()
+            if took >= LONG_SECONDS and (config.rootpath / test.partition("::")[0]).exists()
+        }
         RECORD.write_text(json.dumps(long, indent=0) + "\n")

@@ -31,7 +31,6 @@ def refusal(site, file, name):
     return subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
 
 
-@pytest.mark.timeout(600)
 def test_three_grow_to_five_lose_two_and_retire_the_last_founder(site):
     load = Load(site := site("abc"))
     founders, first_file = listed(site), site.file.read_text()
@@ -72,7 +71,6 @@ def test_three_grow_to_five_lose_two_and_retire_the_last_founder(site):
     assert "another cluster's, machine's" in site.refusal("b")
 
 
-@pytest.mark.timeout(600)
 def test_separate_machines_change_and_are_then_cut_off(tmp_path):
     if not network.available():
         pytest.skip("this user cannot make network namespaces")
