@@ -73,4 +73,4 @@ def test_a_stored_cluster_grows_and_can_then_lose_most_of_its_founders(folder):
     assert digests(grown) == then["digests"]
     check_contents(grown, PINS | SEQUEL_PINS)
     # Earlier releases refuse a folder with any mark but their own.
-    assert {mark.name.partition(".needs-")[2] for mark in folder.glob("*/joined.*")} == {"0.8-or-later"}
+    assert {mark.name.partition(".needs-")[2] for mark in folder.glob("*/joined.*")} == {"0.9-or-later"}

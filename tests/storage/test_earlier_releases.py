@@ -102,3 +102,34 @@ def test_so_does_one_on_another_host_which_shares_no_memory_with_it(tmp_path, mo
     before, late = asyncio.run(refs.get("before", "late"))
     refs.disconnect()
     assert before and (late or old.returncode)
+
+
+def commit_as_060_to_080(db, key):
+    with db:
+        db.execute("BEGIN IMMEDIATE")
+        db.execute("INSERT OR REPLACE INTO clock SELECT 1, revision + 1 FROM clock")
+        db.execute("INSERT OR REPLACE INTO refs SELECT ?, x'', revision FROM clock", [key])
+
+
+def test_a_rise_of_the_format_gives_old_rows_checksums_and_shuts_out_their_writer(tmp_path):
+    """A reader's seal does neither. Another process that was writing without checksums goes on with them."""
+    refs, other = SqliteRefs(tmp_path / "refs.sqlite"), SqliteRefs(tmp_path / "refs.sqlite")
+    with closing(sqlite3.connect(tmp_path / "refs.sqlite", isolation_level=None)) as old:
+        old.executescript(SCHEMA)
+        commit_as_060_to_080(old, "before")
+        assert asyncio.run(other.commit({}, {"seal": b"1"})) == 2
+        commit_as_060_to_080(old, "after a seal")
+        assert asyncio.run(refs.commit({}, {"store": b"6"})) == 4
+        with pytest.raises(sqlite3.OperationalError, match="4 columns"):
+            commit_as_060_to_080(old, "after the rise")
+        assert asyncio.run(other.commit({}, {"seal": b"2"})) == 5
+        assert old.execute("SELECT count(checksum) FROM refs").fetchall() == [(4,)]
+    found = asyncio.run(other.scan("", "~", 9))
+    assert found == [
+        ("after a seal", (b"", 3)),
+        ("before", (b"", 1)),
+        ("seal", (b"2", 5)),
+        ("store", (b"6", 4)),
+    ]
+    refs.disconnect()
+    other.disconnect()

@@ -56,6 +56,7 @@ _SEGMENTS_AT_ONCE = 1024
 
 async def check(engine: Engine) -> Checked:
     """It changes nothing, except that a wrong index is rebuilt, and a cluster sees to its damaged objects."""
+    await engine.verify_refs()
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
     objects, checking = engine.objects, _Check(engine)
     noted = await objects.losses() if isinstance(objects, NotingLosses) else set()

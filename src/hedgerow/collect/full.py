@@ -105,6 +105,7 @@ async def _collect_unless_running(
     engine = with_retries(plain)
     if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease):
         return None
+    await engine.verify_refs()
     stage = running.value if running and await _any_condemned(engine) else UNDECIDED
     guards = {keys.FULL: running.revision if running else 0}
     with suppress(keys.Overtaken):

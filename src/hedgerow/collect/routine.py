@@ -114,6 +114,7 @@ class Collector:
     async def round(self, turn_revision: int | None = None, since: float | None = None) -> None:
         """Close all but the newest epoch, sweep, archive, and open another."""
         engine, refs, began = self._engine, self._engine.refs, time.monotonic()
+        await engine.verify_refs()
         archiver = await Archiver.open(engine, await self._take_turn(turn_revision, since))
         newest = await epochs.current(refs)
         await epochs.close_before(refs, newest.epoch)

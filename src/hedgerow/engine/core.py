@@ -37,7 +37,7 @@ from hedgerow.format.records import Epoch, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.refs import BULK_KEYS, Entry, Life, OnDisk, Refs
+from hedgerow.storage.refs import BULK_KEYS, Entry, Life, OnDisk, Refs, Verifiable
 from hedgerow.util.tasks import Cache, abandon
 
 _MERGES_REMEMBERED = 256
@@ -76,6 +76,10 @@ class LocalCommitter:
 
 async def _own_clock() -> datetime:
     return datetime.fromtimestamp(time.time(), UTC)
+
+
+async def _nothing() -> None:
+    pass
 
 
 @dataclass(frozen=True)
@@ -125,6 +129,8 @@ class Engine:
     """Commits that a pin is known to name, and which are therefore never collected."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
+    verify_refs: Callable[[], Awaitable[None]] = _nothing
+    """`Verifiable.verify`. Whatever takes an absent key for garbage, or vouches for the store, calls it first."""
 
     @classmethod
     async def open(
@@ -138,6 +144,7 @@ class Engine:
     ) -> "Engine":
         identity = await open_store(refs, objects)
         lives = refs.lives if isinstance(refs, OnDisk) else None
+        verify_refs = refs.verify if isinstance(refs, Verifiable) else _nothing
         refs = BoundRefs(refs, identity.record)
         log = Log(refs, objects, cache_bytes // 8, upstream)
         commits = Commits(Packs(refs, objects), cache_bytes // 8)
@@ -160,6 +167,7 @@ class Engine:
             Answers(MemoryBoard(0), cache_bytes // 32),
             role=identity.role,
             lives=lives,
+            verify_refs=verify_refs,
             recall=recall,
             errands=errands,
         )

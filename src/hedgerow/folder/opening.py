@@ -91,6 +91,7 @@ class OpenFolder:
             refs = SqliteRefs(path / "refs.sqlite")
             objects: FolderObjects = BallastedObjects(path)
             await _check_place(path, objects)
+            await refs.verify(reads_rows=False)
             if (opening := await identity.read(refs)) is None and (path / BACKUP_LOCK).exists():
                 raise WrongStore(identity.UNFINISHED)
             if opening and opening.role == records.BACKUP:

@@ -2,7 +2,7 @@
 
 from hedgerow.errors import HedgerowError
 
-VERSION = 5
+VERSION = 6
 """What this release writes. It reads every earlier format as it is."""
 
 

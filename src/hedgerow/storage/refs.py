@@ -97,6 +97,14 @@ class OnDisk(Protocol):
         """Each member's, if it answers. That has not happened for as long as a majority of them have lasted."""
 
 
+@runtime_checkable
+class Verifiable(Protocol):
+    """Refs in a file where damage can hide a key."""
+
+    async def verify(self) -> None:
+        """Read them all, and raise if they are damaged."""
+
+
 def reign_guard(reign: int) -> dict[str, int]:
     return {REIGN: reign} if reign else {}
 

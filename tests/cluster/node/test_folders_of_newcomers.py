@@ -9,7 +9,7 @@ from hedgerow.cluster.local import Local
 from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
 
-MARK = "joined.cluster.old-of-0.needs-0.8-or-later"
+MARK = "joined.cluster.old-of-0.needs-0.9-or-later"
 OLD = {"objects/0/clip", "journal/log", "index/run", "repair/whole", "map", "high-water", "lock", MARK}
 FOREIGN = {"lost+found/1", "notes.txt"}
 

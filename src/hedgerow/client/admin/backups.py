@@ -129,6 +129,7 @@ def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
             raise InvalidInput(f"another backup to {folder} is running") from None
         refs = SqliteRefs(folder / "refs.sqlite")
         try:
+            run(refs.verify())
             with closing(CheckedObjects(folder / "objects")) as objects:
                 yield refs, objects
         finally:

@@ -12,7 +12,7 @@ from hedgerow.storage.syncing import sync_folder
 
 _MARK = re.compile(r"joined\.[^.]+\.(.+)-of-[0-9]+(\.upgrading-to-[0-9.]+|\.needs-[0-9.]+-or-later)?")
 """Every release refuses a folder with a mark of this form that is not its own."""
-_ENDING = "-of-0.needs-0.8-or-later"
+_ENDING = "-of-0.needs-0.9-or-later"
 _WITH_ID = re.compile(r"joined\.[^.]+\.(.+)-of-0\.needs-[0-9.]+-or-later")
 
 logger = logging.getLogger(__name__)
@@ -32,29 +32,20 @@ class Folder:
         self._old = self.root / f"joined.{secrets.cluster_id}.{me.zone}-of-{len(cluster.zones())}"
         self._upgrading = self.root / f"{self._old.name}.upgrading-to-0.4"
         self._unmapped = self.root / f"{self._old.name}.needs-0.4-or-later"
-        self._without_ancestry = self.root / f"joined.{secrets.cluster_id}.{me.id}-of-0.needs-0.7-or-later"
-        self._joined = self.root / f"joined.{secrets.cluster_id}.{me.id}{_ENDING}"
+        mine = f"joined.{secrets.cluster_id}.{me.id}"
+        self._earlier = [self.root / f"{mine}-of-0.needs-{release}-or-later" for release in ("0.7", "0.8")]
+        self._joined = self.root / f"{mine}{_ENDING}"
 
     def take(self) -> None:
         """Refuse a folder that is another's, and bar earlier releases from one that they have used."""
         for other in own_files.files(self.root, _MARK):
-            if other not in (
-                self._old,
-                self._upgrading,
-                self._unmapped,
-                self._without_ancestry,
-                self._joined,
-            ):
+            if other not in (self._old, self._upgrading, self._unmapped, *self._earlier, self._joined):
                 raise InvalidInput(
                     f"{self.root} is marked {other.name}, but this node is {self._joined.name}: the folder is "
                     "another cluster's, machine's or release's. Mount the right one, or correct the cluster file"
                 )
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        renamed = {
-            self._old: self._upgrading,
-            self._unmapped: self._joined,
-            self._without_ancestry: self._joined,
-        }
+        renamed = {self._old: self._upgrading} | dict.fromkeys([self._unmapped, *self._earlier], self._joined)
         for old, new in renamed.items():
             if old.exists():
                 old.replace(new)
@@ -62,7 +53,7 @@ class Folder:
 
     def has_joined(self) -> bool:
         """Whether the folder has been part of a cluster whose journal served."""
-        return any(it.exists() for it in (self._unmapped, self._without_ancestry, self._joined))
+        return any(it.exists() for it in (self._unmapped, *self._earlier, self._joined))
 
     def predates_maps(self) -> bool:
         """Whether a release from 0.4.0 to 0.6.0 was the last to use it."""

@@ -12,6 +12,7 @@ from hedgerow.util.tasks import map_limited
 
 @handler
 async def read_refs(engine: Engine, request: protocol.ReadRefs) -> dict[str, bytes]:
+    await engine.verify_refs()
     return await cut.read_all(engine.refs)
 
 

@@ -15,22 +15,23 @@ from functools import cache
 from math import inf
 from multiprocessing.util import Finalize
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.storage import rights, stalls
-from hedgerow.storage.folder_refs import sqlite_commits, sqlite_room
+from hedgerow.storage.folder_refs import sqlite_checks, sqlite_commits, sqlite_room
 from hedgerow.storage.folder_refs.sqlite_copy import SqliteCopy
 from hedgerow.storage.folder_refs.sqlite_files import WAIT_SECONDS, Database
 from hedgerow.storage.folder_refs.turns import Passing, Turn, Turns
 from hedgerow.storage.mounts import may_write
-from hedgerow.storage.refs import Entry, Guard, Life, Moved, up_to_bytes
+from hedgerow.storage.refs import STORE, Entry, Guard, Life, Moved, up_to_bytes
 from hedgerow.util.tasks import Batcher, Waiting
 
 T = TypeVar("T")
 
 _PASSING_SECONDS = 0.02
 _QUICK_KEYS = 512
+_ADVICE = 'Restore a backup, or see "Damaged refs" in docs/operations/storage.md'
 
 _CLOCK_PAGE = "SELECT rootpage FROM sqlite_master WHERE name = 'clock'"
 _SCHEMA = """
@@ -43,31 +44,43 @@ _SCHEMA = """
 """
 
 
+class _Commit(NamedTuple):
+    spelled: str
+    upgrades: bool
+    """Whether it changes the store's record, as a rise of the format does. A reader's seal shuts out no release."""
+
+
 class SqliteRefs:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._database: Database | None = None
-        self._commits: Batcher[str, int | None] = Batcher(self._commit_all)
+        self._commits: Batcher[_Commit, int | None] = Batcher(self._commit_all)
         self._turns = Turns(path)
         self._turn = Turn()
         """That of the connection."""
         self._copy: SqliteCopy | None = None
-        self._has_existed = self._is_fenced = self._is_replaced = False
+        self._has_existed = self._is_fenced = self._is_replaced = self._writes_checksums = False
         _all.add(self)
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        query = f"SELECT key, value, revision FROM refs WHERE key IN ({','.join('?' * len(keys))})"
+        query = f"SELECT * FROM refs WHERE key IN ({','.join('?' * len(keys))})"
         found = dict(await self._select(query, keys, len(keys)))
         return [found.get(key) for key in keys]
 
     async def scan(
         self, start: str, end: str, limit: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
-        query = "SELECT key, value, revision FROM refs WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        query = "SELECT * FROM refs WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
         return await self._select(query, (start, end, limit), limit, most_bytes)
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
-        return await self._commits.submit(sqlite_commits.spell(guards, changes))
+        return await self._commits.submit(_Commit(sqlite_commits.spell(guards, changes), STORE in changes))
+
+    async def verify(self, *, reads_rows: bool = True) -> None:
+        """Raise if the file is damaged. Without `reads_rows`, only for damage that a read would not notice."""
+        check = sqlite_checks.require_sound if reads_rows else sqlite_checks.require_sound_trees
+        with stalls.waiting(self._path.parent, "read refs"):
+            await self._run(lambda: self._read(check))
 
     async def lives(self) -> list[Life | None]:
         return []
@@ -104,7 +117,7 @@ class SqliteRefs:
     ) -> list[tuple[str, Entry]]:
         def select(db: sqlite3.Connection) -> list[tuple[str, Entry]]:
             with closing(db.execute(query, arguments)) as rows:
-                return up_to_bytes(((key, Entry(value, at)) for key, value, at in rows), most_bytes)
+                return up_to_bytes(sqlite_checks.checked(rows), most_bytes)
 
         with _reading:
             is_quick = most <= _QUICK_KEYS and not self._is_replaced
@@ -114,12 +127,14 @@ class SqliteRefs:
         with stalls.waiting(self._path.parent, "read refs"):
             return await self._run(lambda: self._read(select))
 
-    async def _commit_all(self, waiting: list[Waiting[str, int | None]]) -> None:
-        spelled = [each.item for each in waiting]
+    async def _commit_all(self, waiting: list[Waiting[_Commit, int | None]]) -> None:
+        def commit(db: sqlite3.Connection) -> list[int | None]:
+            if not self._writes_checksums:
+                self._writes_checksums = sqlite_commits.adapt(db, any(it.item.upgrades for it in waiting))
+            return sqlite_commits.commit_all(db, [each.item.spelled for each in waiting])
+
         with stalls.waiting(self._path.parent, "write refs"):
-            revisions = await self._run(
-                lambda: self._write(lambda db: sqlite_commits.commit_all(db, spelled))
-            )
+            revisions = await self._run(lambda: self._write(commit))
         for each, revision in zip(waiting, revisions, strict=True):
             each.answer.set_result(revision)
 
@@ -130,14 +145,14 @@ class SqliteRefs:
                     if self.is_replaced():
                         raise Moved(f"{self._path} has been moved or replaced since it was opened")
                     return work()
-                except (sqlite3.OperationalError, OSError) as error:
+                except (sqlite3.DatabaseError, OSError, UnicodeDecodeError) as error:
+                    if _shows_damage(error):
+                        self._turns.require_present()
+                        raise HedgerowError(f"{self._path} is damaged: {error}. {_ADVICE}") from error
                     is_full = (code := getattr(error, "sqlite_errorcode", 0)) == sqlite3.SQLITE_IOERR_SHMSIZE
                     if (is_full or code == sqlite3.SQLITE_FULL) and self._could_be_lent_room():
                         self.disconnect()  # Only the first to open the files can give them room.
                     raise Unavailable(f"{self._path}: {'the disk is full' if is_full else error}") from error
-                except sqlite3.DatabaseError as error:
-                    self._turns.require_present()
-                    raise HedgerowError(f"{self._path} is damaged: {error}") from error
                 finally:
                     if _exiting.is_set() or self._is_replaced:
                         self.disconnect()
@@ -230,7 +245,7 @@ class SqliteRefs:
             database = Database(self._turns.main_file(turn), _prepare, may_create, self._turns.is_local)
         with _reading:
             self._database, self._turn = database, turn
-        self._has_existed, self._is_fenced = True, False
+        self._has_existed, self._is_fenced, self._writes_checksums = True, False, False
         self._drop_copy()
         _disconnect_at_exit(os.getpid())
         return database
@@ -244,6 +259,13 @@ class SqliteRefs:
             if self._turns.current() != turn:
                 raise Passing(self._path) from None
             raise
+
+
+def _shows_damage(error: Exception) -> bool:
+    """A damaged schema gives SQLite's plain error, as for an unknown column. Text that is no UTF-8 gives no code."""
+    if isinstance(error, sqlite3.OperationalError):
+        return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) == sqlite3.SQLITE_ERROR
+    return not isinstance(error, OSError)
 
 
 def _save(source: sqlite3.Connection, new: Path, like: Path) -> None:

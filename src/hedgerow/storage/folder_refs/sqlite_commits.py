@@ -8,18 +8,22 @@ triggers judge and apply each commit in turn. It is a script, which gives the lo
 import sqlite3
 from collections.abc import Iterator, Mapping, Sequence
 
+from hedgerow.storage.folder_refs import sqlite_checks
 from hedgerow.storage.refs import Guard
 
 _SETUP = """
     PRAGMA temp_store = MEMORY;
-    CREATE TEMP VIEW steps (kind, key, operand) AS SELECT 0, 0, 0;
+    CREATE TEMP VIEW steps (kind, key, operand, digest) AS SELECT 0, 0, 0, 0;
     CREATE TEMP TABLE guards (key TEXT, guard);
-    CREATE TEMP TABLE changes (key TEXT, value);
+    CREATE TEMP TABLE changes (key TEXT, value, digest);
     CREATE TEMP TABLE verdicts (number INTEGER PRIMARY KEY, revision);
     CREATE TEMP TRIGGER note INSTEAD OF INSERT ON steps WHEN NEW.kind != 'end' BEGIN
         INSERT INTO guards SELECT NEW.key, NEW.operand WHERE NEW.kind = 'guard';
-        INSERT INTO changes SELECT NEW.key, NEW.operand WHERE NEW.kind = 'change';
+        INSERT INTO changes SELECT NEW.key, NEW.operand, NEW.digest WHERE NEW.kind = 'change';
     END;
+"""
+_APPLY = """
+    DROP TRIGGER IF EXISTS temp.apply;
     CREATE TEMP TRIGGER apply INSTEAD OF INSERT ON steps WHEN NEW.kind = 'end' BEGIN
         INSERT OR REPLACE INTO verdicts SELECT NEW.operand, (revision + 1) * NOT EXISTS (
             SELECT 1 FROM guards LEFT JOIN refs USING (key)
@@ -28,7 +32,7 @@ _SETUP = """
         DELETE FROM changes WHERE NOT (SELECT revision FROM verdicts WHERE number = NEW.operand);
         INSERT OR REPLACE INTO clock SELECT 1, revision FROM verdicts WHERE number = NEW.operand AND revision;
         DELETE FROM refs WHERE key IN (SELECT key FROM changes WHERE value IS NULL);
-        INSERT OR REPLACE INTO refs SELECT key, value, (SELECT revision FROM clock) FROM changes
+        INSERT OR REPLACE INTO refs SELECT key, value, revision {checksum} FROM changes, clock
             WHERE value IS NOT NULL;
         DELETE FROM guards;
         DELETE FROM changes;
@@ -57,6 +61,19 @@ def prepare(db: sqlite3.Connection) -> None:
     db.executescript(_SETUP)
 
 
+def adapt(db: sqlite3.Connection, upgrades: bool) -> bool:
+    """Make this connection's commits suit the table, and return whether that has checksums. Hold the writing lock.
+
+    An empty table gets them. One with rows gets them if this `upgrades` it.
+    """
+    has_checksums = sqlite_checks.has_checksums(db)
+    if not has_checksums and (upgrades or not db.execute("SELECT 1 FROM refs LIMIT 1").fetchall()):
+        sqlite_checks.add_checksums(db)
+        has_checksums = True
+    db.executescript(_APPLY.format(checksum=", digest + revision" if has_checksums else ""))
+    return has_checksums
+
+
 def spell(guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> str:
     """A commit as rows of SQL. All that comes from outside is in hex."""
     return "".join([*_rows("guard", guards), *_rows("change", changes)])
@@ -64,7 +81,7 @@ def spell(guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> s
 
 def commit_all(db: sqlite3.Connection, spelled: Sequence[str]) -> list[int | None]:
     """The revision of each commit, or None where a guard failed."""
-    rows = ",".join(f"{steps}('end',NULL,{number})" for number, steps in enumerate(spelled))
+    rows = ",".join(f"{steps}('end',NULL,{number},0)" for number, steps in enumerate(spelled))
     reported: list[str] = []
     db.create_function("report", 1, reported.append)
     db.executescript(
@@ -78,4 +95,8 @@ def commit_all(db: sqlite3.Connection, spelled: Sequence[str]) -> list[int | Non
 def _rows(kind: str, operands: Mapping[str, Guard | None]) -> Iterator[str]:
     for key, given in operands.items():
         operand = "NULL" if given is None else f"{given:d}" if isinstance(given, int) else f"x'{given.hex()}'"
-        yield f"('{kind}',CAST(x'{key.encode().hex()}' AS TEXT),{operand}),"
+        name = key.encode()
+        digest = (
+            sqlite_checks.digest(name, given) if kind == "change" and not isinstance(given, int | None) else 0
+        )
+        yield f"('{kind}',CAST(x'{name.hex()}' AS TEXT),{operand},{digest}),"

@@ -83,6 +83,7 @@ class SqliteCopy:
     def _read_whole(self) -> tuple[bytes, bytes, Index | None]:
         """The main file, the part of the WAL that has committed, and the index that says so."""
         for _ in range(_ATTEMPTS):
+            is_damaged = False
             header, earlier = self._wal_header(), self._index()
             main, index, wal = self._read(self.path), self._index(), self._read(self._wal_path)
             if not header == wal[:WAL_HEADER_BYTES] == self._wal_header():
@@ -96,8 +97,12 @@ class SqliteCopy:
             elif index is None:  # The next process to open it will take the whole WAL.
                 if earlier is None and self._index() is None:
                     return main, wal, None
-            elif earlier and earlier.salt == index.salt and (committed := index.committed(wal)) is not None:
-                return main, committed or header, index
+            elif earlier and earlier.salt == index.salt:
+                is_damaged = index.finds_damage(wal)
+                if not is_damaged and (committed := index.committed(wal)) is not None:
+                    return main, committed or header, index
+        if is_damaged:
+            raise sqlite3.DatabaseError(layout.DAMAGED_WAL)
         raise Unavailable(f"{self.path} changes too fast to be read from here")
 
     def _wal_header(self) -> bytes:

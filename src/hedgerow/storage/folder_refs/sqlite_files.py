@@ -67,7 +67,7 @@ class Database:
 
     def read_at_once(self, work: Callable[[sqlite3.Connection], T]) -> T | None:
         """On a local disk, with no wait for a write. None on any trouble, which `read` then reports."""
-        with suppress(sqlite3.Error, OSError, _Disturbed):
+        with suppress(sqlite3.Error, OSError, UnicodeDecodeError, _Disturbed):
             if self._is_local and self.is_in_place():
                 return self._read(work, self._reader)
         return None
@@ -123,6 +123,10 @@ class Database:
                 self._share(descriptor, layout.INDEX_USERS)
         if wal.exists():
             if not is_in_use:
+                with suppress(FileNotFoundError), index.open("rb") as file:
+                    counted = Index.parse(file.read(layout.INDEX_HEADER_BYTES))
+                    if counted and counted.finds_damage(wal.read_bytes()):
+                        raise sqlite3.DatabaseError(layout.DAMAGED_WAL)
                 # SQLite is about to recover, from a cache that may hold what the disk refused.
                 _write_again(self._open(wal))
                 sync_folder(wal.parent)

@@ -1,0 +1,140 @@
+"""Whichever bit of a folder's refs flips, each answer is right or refused, and `gc` deletes nothing that is held."""
+
+import asyncio
+import random
+import shutil
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+
+import hedgerow
+from hedgerow.collect.routine import Collector
+from hedgerow.folder.opening import open_folder
+from hedgerow.storage import mounts
+from hedgerow.storage.folder_refs.sqlite import SqliteRefs
+
+KEYS = [f"ref/{number:03}" for number in range(300)]
+CLIP = {"id": ["a"], "payload": [bytes(range(256)) * 40]}
+
+
+def flip(path, bit):
+    """In place, and with no care for SQLite's locks, as a disk would."""
+    with path.open("r+b") as file:
+        file.seek(bit // 8)
+        byte = file.read(1)[0]
+        file.seek(bit // 8)
+        file.write(bytes([byte ^ 1 << bit % 8]))
+
+
+def bits_to_flip(path, seed, count, strides=(0, 4096)):
+    """Half lie among the headers of pages or frames, and the rest in bytes that are not zero."""
+    chance, data = random.Random(seed), path.read_bytes()
+    used = [at for at, byte in enumerate(data) if byte]
+    headers = [0, *range(strides[0], len(data), strides[1])]
+    places = [chance.choice(headers) + chance.randrange(32) for _ in range(count // 2)]
+    return [8 * at + chance.randrange(8) for at in places + chance.choices(used, k=count // 2)]
+
+
+async def answers(path):
+    refs = SqliteRefs(path)
+    try:
+        await refs.verify(reads_rows=False)
+        return await refs.get(*KEYS), await refs.scan("", "~", 1000)
+    finally:
+        refs.disconnect()
+
+
+def written(folder, is_killed):
+    """A folder of refs, as a writer leaves it that ends or is killed. Its pages have overflowed, split and been freed."""
+    (scratch := folder / "scratch").mkdir()
+    refs, chance = SqliteRefs(scratch / "refs.sqlite"), random.Random(0)
+    for _ in range(8):
+        sizes = {key: chance.choice([0, 40, 40, 200, 5000]) for key in chance.sample(KEYS, 50)}
+        asyncio.run(refs.commit({}, {key: chance.randbytes(size) or None for key, size in sizes.items()}))
+    if not is_killed:
+        refs.disconnect()
+    shutil.copytree(scratch, folder / "good")
+    refs.disconnect()
+    return folder / "good"
+
+
+@pytest.mark.parametrize("is_local", [True, False], ids=["opened", "read from a copy"])
+@pytest.mark.parametrize("name", ["refs.sqlite", "refs.sqlite-wal", "refs.sqlite-shm"])
+def test_a_read_is_right_or_refused(tmp_path, monkeypatch, name, is_local, seed=0, count=60):
+    good, refusals = written(tmp_path, is_killed=name != "refs.sqlite"), 0
+    right = asyncio.run(answers(tmp_path / "scratch/refs.sqlite"))
+    if not is_local:
+        monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
+    for bit in bits_to_flip(good / name, seed, count, (32, 4120) if name.endswith("wal") else (0, 4096)):
+        shutil.copytree(good, damaged := tmp_path / str(bit))
+        flip(damaged / name, bit)
+        try:
+            assert asyncio.run(answers(damaged / "refs.sqlite")) == right, bit
+        except hedgerow.HedgerowError:
+            refusals += 1
+            with pytest.raises(hedgerow.HedgerowError):  # The first try has left the evidence.
+                asyncio.run(answers(damaged / "refs.sqlite"))
+        shutil.rmtree(damaged)
+    assert refusals or name.endswith("shm")
+
+
+def pinned(folder):
+    """A store in which only a pin holds a clip."""
+    store = hedgerow.connect(folder)
+    store.create_branch("job").import_rows(CLIP)
+    store.pin("job", "run-42")
+    store.delete_branch("job", force=True)
+    store.gc()
+    with closing(sqlite3.connect(folder / "refs.sqlite")) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    return store
+
+
+def objects(folder):
+    return {path.name for path in folder.glob("objects/0*/*")}
+
+
+def test_gc_deletes_nothing_that_a_pin_holds(tmp_path, seed=0, count=30):
+    pinned(good := tmp_path / "good")
+    data = (good / "refs.sqlite").read_bytes()
+    names = [8 * (at + 5) for at in range(len(data)) if data.startswith(b"ref/run-42", at)]
+    for bit in {*names, *bits_to_flip(good / "refs.sqlite", seed, count)}:
+        shutil.copytree(
+            good, damaged := tmp_path / str(bit), ignore=shutil.ignore_patterns("*-???", "writer")
+        )
+        flip(damaged / "refs.sqlite", bit)
+        with suppress(hedgerow.HedgerowError):
+            hedgerow.connect(damaged, timeout=0).gc()
+        try:
+            read = hedgerow.connect(damaged, timeout=0).snapshot("run-42").get(["a"], ["id", "payload"])
+            assert read.to_pydict() == CLIP, bit
+        except hedgerow.HedgerowError as error:
+            assert not isinstance(error, hedgerow.NotFound), bit
+            assert objects(damaged) >= objects(good), bit
+
+
+HARMS = {
+    "a value": "UPDATE refs SET value = CAST(value || ' ' AS BLOB) WHERE key = 'ref/run-42'",
+    "a key": "UPDATE refs SET key = 'reg/run-42' WHERE key = 'ref/run-42'",
+    "a revision": "UPDATE refs SET revision = revision - 1 WHERE key = 'ref/run-42'",
+    "the count of commits": "INSERT OR REPLACE INTO clock VALUES (1, 0)",
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_process_that_has_the_folder_open_neither_collects_nor_vouches_after_damage(tmp_path, harm):
+    store = pinned(folder := tmp_path / "store")
+    collector, before = Collector(asyncio.run(open_folder(folder))), objects(folder)
+    with closing(sqlite3.connect(folder / "refs.sqlite")) as db, db:
+        db.execute(HARMS[harm])
+
+    for call in (
+        store.check,
+        lambda: store.backup(tmp_path / "b"),
+        lambda: asyncio.run(collector.round()),
+        store.gc,
+    ):
+        with pytest.raises(hedgerow.HedgerowError, match="refs.sqlite is damaged"):
+            call()
+    assert objects(folder) >= before
