@@ -22,6 +22,7 @@ from hedgerow.cli import main
 from hedgerow.collect import ledger
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.folder_refs import sqlite_checks
 from hedgerow.storage.objects import NAME
 
 
@@ -195,7 +196,9 @@ def test_check_fails_on_a_pack_that_is_damaged_in_the_refs(tmp_path, monkeypatch
     (name,) = riding(tmp_path)
     assert run("check", "--store", tmp_path)[0] == 0
     with closing(sqlite3.connect(tmp_path / "refs.sqlite")) as db, db:
+        db.create_function("digest", 2, sqlite_checks.digest)  # As if it was damaged before it was stored.
         db.execute("UPDATE refs SET value = substr(value, 2) WHERE key = ?", [f"pack/{name}"])
+        db.execute("UPDATE refs SET checksum = digest(CAST(key AS BLOB), value) + revision")
 
     status, report = run("check", "--store", tmp_path)
 

@@ -26,6 +26,7 @@ from hedgerow.api.limits import short_commit_id
 from hedgerow.engine import identity
 from hedgerow.folder import opening as folders
 from hedgerow.format import VERSION, records
+from hedgerow.storage.folder_refs import sqlite
 
 
 @pytest.mark.parametrize(
@@ -141,3 +142,20 @@ def test_an_open_process_stops_once_a_later_release_has_written(tmp_path):
         assert await engine.refs.commit({}, {"key": b""}) is None
 
     asyncio.run(main())
+
+
+def test_refused_refs_are_closed_where_no_fork_can_come_between(tmp_path, monkeypatch):
+    start(tmp_path).create_branch("main").import_rows(rows("a", 0))
+    stop()
+    shutil.rmtree(tmp_path / "objects")
+    (tmp_path / "objects").mkdir()
+
+    def noting(refs, disconnect=sqlite.SqliteRefs.disconnect):
+        was_locked.append(sqlite._in_use.locked())
+        disconnect(refs)
+
+    was_locked = []
+    monkeypatch.setattr(sqlite.SqliteRefs, "disconnect", noting)
+    with pytest.raises(hedgerow.WrongStore):
+        asyncio.run(folders.open_folder(tmp_path))
+    assert was_locked and all(was_locked)

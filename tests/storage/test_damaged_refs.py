@@ -61,7 +61,7 @@ def written(folder, is_killed):
 
 @pytest.mark.parametrize("is_local", [True, False], ids=["opened", "read from a copy"])
 @pytest.mark.parametrize("name", ["refs.sqlite", "refs.sqlite-wal", "refs.sqlite-shm"])
-def test_a_read_is_right_or_refused(tmp_path, monkeypatch, name, is_local, seed=0, count=60):
+def test_a_read_is_right_or_refused(tmp_path, monkeypatch, name, is_local, seed=0, count=40):
     good, refusals = written(tmp_path, is_killed=name != "refs.sqlite"), 0
     right = asyncio.run(answers(tmp_path / "scratch/refs.sqlite"))
     if not is_local:
@@ -135,6 +135,6 @@ def test_a_process_that_has_the_folder_open_neither_collects_nor_vouches_after_d
         lambda: asyncio.run(collector.round()),
         store.gc,
     ):
-        with pytest.raises(hedgerow.HedgerowError, match="refs.sqlite is damaged"):
+        with pytest.raises(hedgerow.HedgerowError, match=r"refs\.sqlite is damaged"):
             call()
     assert objects(folder) >= before

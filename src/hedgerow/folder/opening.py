@@ -105,7 +105,7 @@ class OpenFolder:
             engine.commits.packs.may_ride = False
             engine.commits.disk_lead = lambda: disk_lead(path)
         except WrongStore as error:
-            refs.disconnect()  # The operator is about to move these files.
+            await refs.close()  # The operator is about to move these files.
             raise WrongStore(f"{path}: {error}") from None
         except OSError as error:
             if error.errno in _LASTING or (error.errno == errno.ENOENT and not os.path.exists(path)):

@@ -31,7 +31,6 @@ T = TypeVar("T")
 
 _PASSING_SECONDS = 0.02
 _QUICK_KEYS = 512
-_ADVICE = 'Restore a backup, or see "Damaged refs" in docs/operations/storage.md'
 
 _CLOCK_PAGE = "SELECT rootpage FROM sqlite_master WHERE name = 'clock'"
 _SCHEMA = """
@@ -148,7 +147,9 @@ class SqliteRefs:
                 except (sqlite3.DatabaseError, OSError, UnicodeDecodeError) as error:
                     if _shows_damage(error):
                         self._turns.require_present()
-                        raise HedgerowError(f"{self._path} is damaged: {error}. {_ADVICE}") from error
+                        raise HedgerowError(
+                            f"{self._path} is damaged: {error}. Nothing is deleted. Restore a backup to a new folder"
+                        ) from error
                     is_full = (code := getattr(error, "sqlite_errorcode", 0)) == sqlite3.SQLITE_IOERR_SHMSIZE
                     if (is_full or code == sqlite3.SQLITE_FULL) and self._could_be_lent_room():
                         self.disconnect()  # Only the first to open the files can give them room.
