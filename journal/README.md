@@ -145,6 +145,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
 | [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | In part: deposits are gone. |
 | [undoing-asks-revisions](undoing-asks-revisions.md) | Undoing asks a cell's revisions, and guesses nothing. | Stands |
+| [checksums-in-a-folders-refs](checksums-in-a-folders-refs.md) | Rows have checksums, and the trees and the WAL are checked. | Stands |
 | [lent-room](lent-room.md) | On a full disk, SQLite is lent files that have their blocks. | Stands |
 | [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Stands |
 | [what-a-late-copy-cannot-settle](what-a-late-copy-cannot-settle.md) | An older value that is copied second stays a conflict. | Stands |

@@ -29,6 +29,6 @@ In 500 more, of a store in which only a pin held a clip, `gc` deleted nothing th
 **A wrong guess.** We meant to advise `REINDEX; VACUUM`. It mended 639 of the 6,696, and gave 9 others wrong answers that no check could then see. So the advice is a backup.
 
 **Cost.** A cycle of branch, import of 100 rows, merge and delete, in memory on three cores, five runs of 300 in turn: medians of 12.1 to 13.5 ms with 0.8.0, and 12.1 to 13.8 ms now. That is within the noise.
-COSTS
+The check at opening took 0.9 ms for 1,000 rows, and 128 ms for 100,000. With every row's checksum, it took 2.8 and 269 ms.
 
 **Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that has the folder open can miss a key that is damaged meanwhile, until its next check.

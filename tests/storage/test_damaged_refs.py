@@ -46,7 +46,7 @@ async def answers(path):
 
 
 def written(folder, is_killed):
-    """A folder of refs, as a writer leaves it that ends or is killed. Its pages have overflowed, split and been freed."""
+    """Refs, as a writer leaves them that ends or is killed. Their pages have overflowed, split and been freed."""
     (scratch := folder / "scratch").mkdir()
     refs, chance = SqliteRefs(scratch / "refs.sqlite"), random.Random(0)
     for _ in range(8):

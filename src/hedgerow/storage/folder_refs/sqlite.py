@@ -148,7 +148,7 @@ class SqliteRefs:
                     if _shows_damage(error):
                         self._turns.require_present()
                         raise HedgerowError(
-                            f"{self._path} is damaged: {error}. Nothing is deleted. Restore a backup to a new folder"
+                            f"{self._path} is damaged: {error}. Restore a backup to a new folder"
                         ) from error
                     is_full = (code := getattr(error, "sqlite_errorcode", 0)) == sqlite3.SQLITE_IOERR_SHMSIZE
                     if (is_full or code == sqlite3.SQLITE_FULL) and self._could_be_lent_room():
