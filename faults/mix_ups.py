@@ -120,6 +120,7 @@ def no_refs(cluster: Cluster) -> Iterator[None]:
         for part in refs(node):
             part.rename(folder / part.name)
         (cluster.secrets(node) / "new-cluster").touch()
+        (cluster.secrets(node) / "founded").unlink(missing_ok=True)
     with suppress(Stalled):  # They should refuse.
         cluster.start_all()
     yield

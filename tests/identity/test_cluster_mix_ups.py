@@ -127,6 +127,7 @@ def test_empty_refs_found_nothing_over_the_disks(lab, tmp_path):
     for part in parts:
         part.rename(tmp_path / part.name)
     (one.folder / "secrets/new-cluster").touch()
+    (one.folder / "secrets/founded").unlink()
     one.assert_refuses("the refs are empty, but beside them are the objects of store")
     shutil.rmtree(one.folder / "node1/journal")
     for part in parts:

@@ -101,6 +101,21 @@ def init(
 
 
 @cluster.command()
+@click.argument("cluster_file", type=click.Path(exists=True, path_type=Path))
+def found(cluster_file: Path) -> None:
+    """Start a new cluster's store, once, where its nodes may not do so unasked.
+
+    CLUSTER_FILE may also be its folder. Never run this from a script that starts nodes.
+    """
+    described = config.load(cluster_file / setup.CLUSTER_FILE if cluster_file.is_dir() else cluster_file)
+    leave_ctrl_c_to_asyncio()
+    asyncio.run(operator.found(described, click.echo))
+    click.echo(
+        "The cluster is founded. Delete secrets/new-cluster from whatever the nodes' secrets are made from."
+    )
+
+
+@cluster.command()
 @folder_argument
 @click.argument("hosts", nargs=-1)
 @click.option("--nodes", type=click.IntRange(1, 200), help="Start so many more nodes on this machine.")

@@ -118,6 +118,7 @@ async def test_a_majority_of_empty_disks_waits_even_with_a_permit_to_found(rig):
     rig.save_disk("b")
     rig.wipe("ab")
     rig.secrets.founding_permit_path.touch()
+    rig.secrets.founded_path.unlink()
     rig.start("abc")
     await rig.waits("c", NOT_INTACT)
     rig.kill("b")

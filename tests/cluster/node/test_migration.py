@@ -224,4 +224,4 @@ async def test_a_folder_of_030_founds_nothing_even_before_its_node_has_taken_it(
     """A supervisor answers the others by then."""
     unpack(rig, "level")
     rig.secrets.founding_permit_path.touch()
-    assert not Folder(rig.cluster, rig.cluster.node("c")).may_found()
+    assert not Folder(rig.cluster, rig.cluster.node("c")).is_new()

@@ -1,7 +1,8 @@
 """`hedgerow node`: the supervisor, which keeps a node's processes running.
 
 - `founding` gives the journal its first files: empty ones for a new cluster, or 0.3.0's refs by way of `migration`.
-- `protocol` is how supervisors talk, and `operator` is `hedgerow cluster recover`.
+- `permit` says whether a node may found a cluster unasked.
+- `protocol` is how supervisors talk, and `operator` is `hedgerow cluster found` and `recover`.
 - `folder` and `identity` keep a node to its own data and its own store, and `admission` to its place in the map.
 - `map_copies` keeps the map at hand, and `steward` admits machines and gives up dead ones.
 - `status` gathers the state of all nodes.

@@ -1,9 +1,9 @@
 """A node's data folder, and the mark in it that says whose it is. A mark is an empty file, which cannot be damaged."""
 
-import logging
 import re
 from pathlib import Path
 
+from hedgerow.cluster.node.permit import Permit
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput
@@ -15,8 +15,6 @@ _MARK = re.compile(r"joined\.[^.]+\.(.+)-of-[0-9]+(\.upgrading-to-[0-9.]+|\.need
 _ENDING = "-of-0.needs-0.9-or-later"
 _WITH_ID = re.compile(r"joined\.[^.]+\.(.+)-of-0\.needs-[0-9.]+-or-later")
 
-logger = logging.getLogger(__name__)
-
 
 def marked_id(node: Node) -> str | None:
     """That of the machine whose folder the node has."""
@@ -27,7 +25,7 @@ class Folder:
     def __init__(self, cluster: Cluster, me: Node) -> None:
         secrets = Secrets(cluster.secrets)
         self.root = Path(me.data)
-        self._permit = secrets.founding_permit_path
+        self.permit = Permit(secrets, self.root)
         # 0.3.0 refuses a folder with any mark but the first of these.
         self._old = self.root / f"joined.{secrets.cluster_id}.{me.zone}-of-{len(cluster.zones())}"
         self._upgrading = self.root / f"{self._old.name}.upgrading-to-0.4"
@@ -63,17 +61,14 @@ class Folder:
         """Whether it was part of a cluster of 0.3.0, and has not joined since."""
         return (self._old.exists() or self._upgrading.exists()) and not self.has_joined()
 
-    def may_found(self) -> bool:
-        return self._permit.exists() and not self.has_joined() and not self.is_upgrading()
+    def is_new(self) -> bool:
+        """Whether neither this disk nor the secrets show that the cluster exists."""
+        return not (self.has_joined() or self.is_upgrading() or self.permit.was_used())
 
     def mark_joined(self) -> None:
         """Record, on this disk and beside the secrets, that the cluster exists. It precedes any serving."""
+        self.permit.use_up()
         if not self.has_joined():
             self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_private(self._joined, b"")
         self._upgrading.unlink(missing_ok=True)
-        try:
-            if self._permit.exists():
-                self._permit.unlink(missing_ok=True)
-        except OSError as error:
-            logger.warning("delete %s by hand: %s", self._permit, error.strerror)

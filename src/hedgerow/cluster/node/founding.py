@@ -16,10 +16,13 @@ from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import Migration
 from hedgerow.cluster.node.protocol import FoundingState, Status, Supervisors, Waiting, Waiver
 from hedgerow.cluster.settings.config import Cluster, Node, majority
-from hedgerow.errors import Unavailable
+from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_S = 0.1
 _WAIVER_S = 3.0
+_REFUSAL_S = 5.0
+"""A node that cannot honour its permit stays this long, so that the others see why, and `cluster found` can reach it."""
+_COMMAND = "`hedgerow cluster found CLUSTER_FILE`"
 
 logger = logging.getLogger(__name__)
 
@@ -38,25 +41,33 @@ class Founding:
         self._migration = Migration(cluster, me)
         self._waiver, self._waived_until = Waiver(), 0.0
         self._is_done = False
+        self._refused_at: float | None = None
 
     def state(self) -> FoundingState:
+        is_new, permit = self._folder.is_new(), self._folder.permit
+        why_not = (permit.lack() or permit.obstacle()) if is_new and not self._waived().permit else None
         return FoundingState(
-            self._folder.may_found(),
+            is_new and not why_not,
             self._folder.is_upgrading(),
             files.exists(self._journal),
             self._is_done,
             self._migration.old_copy,
+            is_new,
+            why_not,
         )
 
     def waive(self, waiver: Waiver) -> None:
         self._waiver, self._waived_until = waiver, monotonic() + _WAIVER_S
+
+    def _waived(self) -> Waiver:
+        return self._waiver if monotonic() < self._waived_until else Waiver()
 
     async def run(self) -> None:
         """Returns once the journal's process may start."""
         async with self._migration:
             while not self._folder.has_joined():
                 try:
-                    if await self._step(self._waiver if monotonic() < self._waived_until else Waiver()):
+                    if await self._step(self._waived()):
                         break
                     self.waiting_for = None
                 except Waiting as waiting:
@@ -65,8 +76,21 @@ class Founding:
                     self.waiting_for = f"the refs of 0.3.0 to be read: {error}"
                 except OSError as error:
                     self.waiting_for = f"a disk that takes the journal: {error}"
+                self._stop_if_refused()
                 await asyncio.sleep(_POLL_S)
         self.waiting_for, self._is_done = None, True
+
+    def _stop_if_refused(self) -> None:
+        """A permit that cannot be honoured is a fault of the set-up, which a service manager should show."""
+        if self._refused_at is None or monotonic() - self._refused_at < _REFUSAL_S:
+            return
+        self._refused_at = None
+        if not files.exists(self._journal) and (why_not := self.state().why_not):
+            raise InvalidInput(
+                f"every member's data folder is empty, and this node could not record a founding: {why_not}. "
+                f"If the cluster is new, run {_COMMAND} once, and start the nodes while it waits. "
+                "If not, put the original disks back"
+            )
 
     async def _step(self, waiver: Waiver) -> bool:
         """Returns whether nothing is left to do here."""
@@ -100,8 +124,18 @@ class Founding:
                 await asyncio.to_thread(files.found, self._journal)
             return False
         if not founded:
-            raise Waiting("a node with a copy of the refs, but none has one; put the original disks back")
+            raise self._no_refs(states)
         return True
+
+    def _no_refs(self, states: dict[Node, FoundingState]) -> Waiting:
+        wanted = "a node with a copy of the refs, but none has one; put the original disks back"
+        reasons = [f"on {node.name}, {it.why_not}" for node, it in states.items() if it.why_not]
+        if not reasons or not all(it.is_new for it in states.values()):
+            return Waiting(wanted)
+        permit = self._folder.permit
+        if self._refused_at is None and not permit.lack() and permit.obstacle():
+            self._refused_at = monotonic()
+        return Waiting(f"{wanted}. Only if the cluster is new, run {_COMMAND}: {reasons[0]}")
 
     async def _migrate(self, states: dict[Node, FoundingState], waiver: Waiver, is_enough: bool) -> bool:
         self._migration.open_old_copy()

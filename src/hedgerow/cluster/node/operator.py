@@ -1,14 +1,16 @@
 """What an operator can do when the nodes will not go on by themselves."""
 
 import asyncio
-from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from time import monotonic
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.node.map_copies import connect, learn_from_others
-from hedgerow.cluster.node.protocol import Supervisors, Waiver
+from hedgerow.cluster.node.permit import Permit
+from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
@@ -31,6 +33,46 @@ async def connected(cluster: Cluster) -> AsyncIterator[tuple[Peers, journal.Jour
             yield peers, refs, supervisors
     finally:
         await peers.close()
+
+
+async def found(cluster: Cluster, say: Callable[[str], None]) -> None:
+    """Let a new cluster's empty members found it without a permit. It waits for them to start, however long."""
+    secrets, members = Secrets(cluster.secrets), cluster.members()
+    permit = Permit(secrets, Path(cluster.nodes[0].data))
+    if cluster.founded or permit.was_used():
+        raise _founded_before("the cluster file" if cluster.founded else str(secrets.founded_path))
+    has_asked, said = False, None
+    async with Supervisors(secrets.client_context(), _TIMEOUT_S) as supervisors:
+        while True:
+            statuses = dict(zip(cluster.nodes, await supervisors.statuses(cluster.nodes), strict=True))
+            if has_asked and any(it and it.joined for it in statuses.values()):
+                break
+            if not has_asked and (old := [node for node, it in statuses.items() if it and not _is_new(it)]):
+                raise _founded_before(f"the data folder or secrets of {old[0].name}")
+            present = [it for node in members if (it := statuses[node])]
+            if absent := [node.name for node in members if not statuses[node]]:
+                wait: str | None = f"{', '.join(absent)} to start"
+            else:
+                waits = (it.waiting_for for it in present if it.founding and not it.founding.is_done)
+                wait, has_asked = next((it for it in waits if it and "cluster found" not in it), None), True
+                with suppress(Unavailable):
+                    await asyncio.gather(*(supervisors.waive(it, Waiver(permit=True)) for it in members))
+            if wait and wait != said:
+                say(f"Waiting for {wait}")
+            said = wait
+            await asyncio.sleep(_POLL_S)
+    permit.use_up()
+
+
+def _is_new(status: Status) -> bool:
+    return not status.joined and (status.founding is None or status.founding.is_new)
+
+
+def _founded_before(witness: str) -> InvalidInput:
+    return InvalidInput(
+        f"this cluster has been founded before, as shown by {witness}. If its disks are lost for good, "
+        "make a new cluster with `hedgerow cluster init`, and restore a backup to it"
+    )
 
 
 async def recover(cluster: Cluster, without: Collection[str], salvage: bool = False) -> None:

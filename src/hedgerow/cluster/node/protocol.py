@@ -50,6 +50,10 @@ class FoundingState(msgspec.Struct):
     has_journal: bool
     is_done: bool
     old_copy: OldCopy | None
+    is_new: bool = False
+    """Whether neither its disk nor its secrets show that the cluster exists."""
+    why_not: str | None = None
+    """Why it may not found a cluster, though it is new."""
 
 
 class Waiver(msgspec.Struct, frozen=True):
@@ -57,6 +61,7 @@ class Waiver(msgspec.Struct, frozen=True):
 
     without: frozenset[str] = frozenset()
     salvage: bool = False
+    permit: bool = False
 
 
 class Status(msgspec.Struct):

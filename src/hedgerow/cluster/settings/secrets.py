@@ -21,6 +21,7 @@ from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tls import client_tls
 
 _LIFETIME = datetime.timedelta(days=30 * 365)
+"""It may not change, since `Secrets.made_at` reckons back from a certificate's end."""
 _NOT_BEFORE = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 """Far in the past, so that a machine with a wrong clock can still join."""
 
@@ -33,7 +34,9 @@ class Secrets:
         self.key_path = self.folder / "node.key"
         self.admin_token_path = self.folder / "admin.token"
         self.founding_permit_path = self.folder / "new-cluster"
-        """Present until the cluster first serves. Without it, empty disks never make a new cluster."""
+        """Present until the cluster first serves. Without it, empty disks make no new cluster unasked."""
+        self.founded_path = self.folder / "founded"
+        """Present from then on, where the folder can be written."""
         self.peer_secret = _read_secret(self.folder / "peer.secret")
         self.admin_token = _read_secret(self.admin_token_path)
 
@@ -41,6 +44,11 @@ class Secrets:
     def cluster_id(self) -> str:
         """Tells clusters apart: each has an authority of its own."""
         return hashlib.sha256(self.ca_path.read_bytes()).hexdigest()[:12]
+
+    @property
+    def made_at(self) -> datetime.datetime:
+        """By the authority's certificate, since a copy of a file may have any time."""
+        return x509.load_pem_x509_certificate(self.ca_path.read_bytes()).not_valid_after_utc - _LIFETIME
 
     def server_context(self, mutual: bool = False) -> ssl.SSLContext:
         """A server's TLS settings. With `mutual`, only holders of a node certificate can connect."""
