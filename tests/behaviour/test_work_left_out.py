@@ -131,6 +131,18 @@ def test_a_subset_counts_nothing_when_it_is_merged_again(store, n, main, fork, h
     assert counts(store.merge(n.onward, n.main)) == (1, 0, 0, 0)
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_nor_does_any_commit_of_its_branch_once_another_was_merged(store, n, main, fork, step):
+    for branch in fork(n.corpus), main:
+        branch.import_rows(table("wxyz"))
+    store.pin(n.corpus, n.subset, where="id != 'z'")
+    onward = fork(n.onward, n.subset)
+    commits = [onward.remove([id]).id for id in "wx"][::step]
+    assert all(store.merge(commit, n.main).unchanged for commit in commits)
+    assert [counts(store.merge(commit, n.main)) for commit in commits] == [(0, 0, 0, 0)] * 2
+    assert set(ids(store, n.main)) == set("abcyz")
+
+
 def test_a_subset_of_the_target_does_not_pass_for_having_merged_as_much(store, n, fork):
     fork(n.corpus).import_rows(table("xyz"))
     store.pin(n.corpus, n.subset, where="id != 'z'")

@@ -4,6 +4,7 @@ import asyncio
 import os
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
@@ -207,6 +208,38 @@ def test_a_put_is_refused_without_a_majority():
             await put(world, world.machines["a"], 3000)
 
     without_repair(0, FIVE, story)
+
+
+@pytest.mark.parametrize("is_known_to_be_down", [False, True])
+def test_a_hung_disk_does_not_keep_another_zone_from_its_stand_in(is_known_to_be_down):
+    async def story(world):
+        await world.start()
+        name = object_name(1, data := world.random.randbytes(40))
+        writer, hung, down = row_of(world, name)
+        hung.puts_wait_until = 10**6
+        await down.crash()
+        with patch.object(writing.Writer, "lags", lambda _, node: is_known_to_be_down and node == down.node):
+            await asyncio.wait_for(writer.objects.put(name, data), 1)
+        assert len({it.node.zone for it in world.machines.values() if name in it.held()}) == 2
+
+    without_repair(0, "a a2 b b2 c c2", story)
+
+
+def test_earlier_refusals_do_not_make_a_put_wait_longer_for_a_hung_disk():
+    async def story(world):
+        await world.start()
+        name = object_name(1, data := world.random.randbytes(40))
+        writer, *others = row_of(world, name)
+        await asyncio.gather(*(it.crash() for it in others))
+        refusals = await asyncio.gather(*(put(world, writer, 40) for _ in range(9)), return_exceptions=True)
+        assert all(isinstance(it, Unavailable) for it in refusals)
+        for machine in others:
+            machine.start()
+        await asyncio.sleep(60)
+        others[0].puts_wait_until = 10**6
+        await asyncio.wait_for(writer.objects.put(name, data), 1)
+
+    without_repair(0, NINE, story)
 
 
 @pytest.mark.parametrize("fault", ["dead", "hung"])

@@ -13,7 +13,7 @@ from time import monotonic
 
 import numpy as np
 
-from hedgerow.cluster.calls.delays import Delay
+from hedgerow.cluster.calls.delays import NEWS_WEIGHT, Delay
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
@@ -45,6 +45,8 @@ class _Machine(Delay):
     """Its delay is that of a tiny put."""
 
     free_share: float = 1
+    usual_seconds: float = 0
+    """Refusals are left out of it, or they would make later puts wait longer for a disk that hangs."""
 
     def room(self, now: float) -> float:
         """A machine that has not been tried lately may be empty, or nobody would ever find out."""
@@ -71,12 +73,13 @@ class Load:
         machine.end(now, seconds)
         if free_share is not None:
             machine.free_share = free_share
+            machine.usual_seconds += NEWS_WEIGHT * (seconds - machine.usual_seconds)
 
     def expected_seconds(self, node: Node, size_bytes: int) -> float:
         return self._expected(node, monotonic()) * _weight(size_bytes)
 
     def usual_seconds(self, size_bytes: int) -> float:
-        delays = [machine.seconds for machine in self._machines.copy().values() if machine.seconds]
+        delays = [it.usual_seconds for it in self._machines.copy().values() if it.usual_seconds]
         return median(delays or [LEAST_DELAY_SECONDS]) * _weight(size_bytes)
 
     def choices(self, size_bytes: int) -> int:

@@ -306,16 +306,21 @@ class _Put:
                 self._slow.add(node)
 
     def _top_up(self) -> None:
-        """The last resorts are the machines that lag, and then the others in the zones of those that failed."""
+        """First the row, and then others in its zones. One that lags is not tried merely because some are slow."""
         running, needed = self._running, self._needed - len(self._holders)
-        while self._untried and (
-            len(running) < needed
-            or (len(set(running.values()) - self._slow) < needed and not self._lags(self._untried[0]))
-        ):
+
+        def is_wanted(node: Node) -> bool:
+            return len(running) < needed or (
+                len(set(running.values()) - self._slow) < needed and not self._lags(node)
+            )
+
+        while self._untried and is_wanted(self._untried[0]):
             self._start(self._untried.pop(0))
-        while self._failed and len(running) < needed:
-            if stand_ins := self._placement.stand_ins(self._name, self._failed.pop(0)):
-                self._follow(spawn(self._send_any(stand_ins)), stand_ins[0])
+        for vacant in (self._failed, self._untried) if self._slow or len(running) < needed else ():
+            for node in list(vacant):
+                if any(map(is_wanted, stand_ins := self._placement.stand_ins(self._name, node))):
+                    vacant.remove(node)
+                    self._follow(spawn(self._send_any(stand_ins)), stand_ins[0])
         if len(running) < needed:
             reasons = "; ".join(self._errors)
             self._ended.set_exception(_TooFew(f"too few zones took object {self._name}: {reasons}"))

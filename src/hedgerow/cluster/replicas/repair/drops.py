@@ -1,7 +1,7 @@
 """Orders to drop fragments, which a node's `blobs` role leaves for its keeper. One that is lost is given again."""
 
+import os
 import re
-import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,13 +16,16 @@ _ORDER = re.compile(r"[0-9]+-[0-9a-f]{16}")
 class Drops:
     def __init__(self, notes: Path) -> None:
         self._folder = notes / "drops"
-        self._lock = threading.Lock()
 
     def order(self, version: int, keys: list[str]) -> None:
+        """Several processes leave orders at once, so each draft has a name of its own."""
         self._folder.mkdir(parents=True, exist_ok=True)
-        with self._lock:
-            (draft := self._folder / "new").write_bytes(data := "\n".join(keys).encode())
+        draft, data = self._folder / f"new-{os.urandom(8).hex()}", "\n".join(keys).encode()
+        try:
+            draft.write_bytes(data)
             draft.replace(self._folder / f"{version}-{xxh3_64_hexdigest(data)}")
+        finally:
+            draft.unlink(missing_ok=True)
 
     def take(self, version: int) -> Iterator[str]:
         """The keys to drop under this map. Under a newer map than an order's, others may have counted on them."""
