@@ -74,6 +74,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Replaced: the members elect their leader. |
 | [elections-without-etcd](elections-without-etcd.md) | Candidates take turns by rank, and a refusal ends a split vote. | Stands |
 | [away-seats](away-seats.md) | A cold start skips members that the others have marked away. | Stands |
+| [founding-once](founding-once.md) | Empty disks found a cluster only where that can be recorded, or by a command. | Stands |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
 | [answers-about-a-time](answers-about-a-time.md) | A time is answered only behind a later head or a seal. | Stands |
@@ -213,6 +214,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cost-of-the-corrections](cost-of-the-corrections.md) | The main job on 0.6.0, against 0.5.0. | Record |
 | [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
 | [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
+| [fixes-from-unreleased-work](fixes-from-unreleased-work.md) | The fixes of the unreleased work that 0.8.0 lacked. | Record |
 | [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
 | [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
 | [checks-of-the-080-release](checks-of-the-080-release.md) | Installs from a wheel and from git, and the examples of 0.7.0's manual. | Record |

@@ -11,4 +11,6 @@ A subset drops its parent's notes, or it would skip rows that it lacks. Searchin
 
 **Cost.** A new note makes racing plans stale, as a removal does. A merge by an earlier release left none, so its first repeat still counts.
 
-**Test.** `test_a_subset_counts_nothing_when_it_is_merged_again` in `tests/behaviour/test_work_left_out.py`.
+**Later,** two commits of a subset's branch, merged in turn, counted again each time, since each took the line's one note. A note now leads to the one before it, as those of reverts did.
+
+**Tests.** `test_a_subset_counts_nothing_when_it_is_merged_again` and the next, in `tests/behaviour/test_work_left_out.py`.
