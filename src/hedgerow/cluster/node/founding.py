@@ -21,7 +21,7 @@ from hedgerow.errors import InvalidInput, Unavailable
 _POLL_S = 0.1
 _WAIVER_S = 3.0
 _REFUSAL_S = 5.0
-"""A node that cannot honour its permit stays this long, so that the others see why, and `cluster found` can reach it."""
+"""A node that cannot honour its permit stays this long, so the others see why, and `cluster found` can reach it."""
 _COMMAND = "`hedgerow cluster found CLUSTER_FILE`"
 
 logger = logging.getLogger(__name__)

@@ -1,8 +1,9 @@
 """Whether a node may found a cluster unasked. Empty disks alone never show that, since unmounted ones look the same.
 
-`cluster init` leaves a permit, `secrets/new-cluster`. Before a node first serves, it writes `secrets/founded` and deletes
-the permit. So the permit counts only where both changes can be made and would last. Secrets that are made afresh at each
-start forget both, and no node can tell, so the permit also expires. Without one, only `hedgerow cluster found` founds.
+`cluster init` leaves a permit, `secrets/new-cluster`. Before a node first serves, it writes `secrets/founded` and
+deletes the permit. So the permit counts only where both changes can be made and would last. Secrets that are made
+afresh at each start forget both, and no node can tell, so the permit also expires. Without one, only
+`hedgerow cluster found` founds.
 """
 
 import datetime
@@ -31,7 +32,7 @@ class Permit:
         return self._record.exists()
 
     def lack(self) -> str | None:
-        """Why this node has no permit, if so. Its age is that at the node's start, so none expires during a founding."""
+        """Why this node has no permit, if so. Its age is taken at the start, so none expires in a founding."""
         if not self._file.exists():
             return f"there is no {self._file}"
         if self._first_seen - self._secrets.made_at > _LIFETIME:
@@ -39,7 +40,7 @@ class Permit:
         return None
 
     def obstacle(self) -> str | None:
-        """Why a founding could not be recorded here, if so. Replacing a file takes the rights to make and to delete it."""
+        """Why a founding could not be recorded here, if so. Replacing a file needs the rights to make and delete it."""
         if self._is_proven:
             return None
         real = self._file.resolve()
