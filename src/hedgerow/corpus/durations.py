@@ -61,3 +61,18 @@ def were_changed(rows: pa.Table, held: Held) -> bool:
     pairs = ((row.get(DURATION_KEY), ours[sample]) for sample, row in theirs.items())
     # A length that an earlier release took from a container's header may count the encoder's padding.
     return not all(isinstance(held, float) and abs(held - new) <= sound.ROUNDING_S for held, new in pairs)
+
+
+def of_unknown_length(rows: pa.Table) -> list[str]:
+    """The ids of those of these rows, which have their keys, whose payloads could not be measured."""
+    if DURATION_KEY not in rows.column_names:
+        return []
+    return list(
+        rows["id"].filter(pc.and_(rows["payload"].is_valid(), rows[DURATION_KEY].is_null())).to_pylist()
+    )
+
+
+def unknown_lengths_note(count: int, first: list[str]) -> str:
+    rest = f", and {count - len(first):,} more" * (count > len(first))
+    clips = "1 clip has" if count == 1 else f"{count:,} clips have"
+    return f"{clips} no known length, so no {DURATION_KEY}, and may be no audio: {', '.join(first)}{rest}"

@@ -13,6 +13,7 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.corpus.lookup import Lookup
+from hedgerow.corpus.packing import kind_of_text
 from hedgerow.errors import InvalidInput
 
 
@@ -95,6 +96,7 @@ class Span(msgspec.Struct, frozen=True):
     offset: int
     size: int | None
     unpacked: Callable[[int, int], bytes] | None = None  # reads the part, if the file is compressed
+    is_opaque: bool = False  # its source does not call it audio, so it may be text
 
 
 class Command(msgspec.Struct, frozen=True):
@@ -109,8 +111,13 @@ class Unreadable(msgspec.Struct, frozen=True):
     reason: str
 
 
-class Empty(bytes):
-    """An export's payload of no bytes. In any other corpus that is a damaged clip."""
+class Opaque(bytes):
+    """A payload that its source does not call audio. It may be text, or in an export empty, as no clip may."""
+
+    @classmethod
+    def if_text(cls, data: bytes) -> bytes:
+        """Marks only what needs the mark, since that copies the bytes."""
+        return cls(data) if kind_of_text(data) else data
 
 
 class Guess(msgspec.Struct, frozen=True):
@@ -344,6 +351,8 @@ class Report:
     linked: int = 0
     stored: int = 0
     """With `link`, the clips that were given as links, and those that had to be cut, converted or unpacked."""
+    unknown_length: int = 0
+    """The clips that went in without `import/duration`, since no decoder reads them. A note names the first."""
 
 
 @dataclass(frozen=True)

@@ -1,13 +1,24 @@
-"""Names the archives and compression that are not read, so that none is mistaken for damage or an encoding."""
+"""Names what a file really is, so that it is mistaken neither for audio, nor for damage or an encoding."""
 
 from __future__ import annotations
 
+import codecs
 import re
 from pathlib import Path
 
 from hedgerow.errors import InvalidInput
 
+START_BYTES = 512
+POINTER = "a Git LFS pointer; fetch the file with git lfs pull"
+_POINTER = rb"version https?://(git-lfs|hawser)\.github\.com/spec/"
+_TEXTS = {
+    POINTER: re.compile(_POINTER),
+    "HTML or XML, such as a server's error page": re.compile(rb"<([!?]|[A-Za-z][\w:.-]*[\s/>])"),
+    "JSON, such as a server's error message": re.compile(rb'\{\s*["}]|\[\s*([]\[{"]|-?\d|true|false|null)'),
+}
+_CONTROL = re.compile(rb"[\0-\x08\x0e-\x1a\x1c-\x1f]")
 _CAUSES = {
+    _POINTER: POINTER,
     rb"PK\x03\x04": "a zip archive or a spreadsheet; unpack it, or save it as CSV",
     rb"\x1f\x8b": "compressed with gzip; unpack it, or give it one .gz at the end of its name",
     rb"BZh[1-9]1AY&SY": "compressed with bzip2; unpack it, or use gzip",
@@ -19,7 +30,18 @@ _CAUSES = {
 
 
 def refuse_packed(path: Path, start: bytes) -> None:
-    """`start` is the first 16 bytes or more of what is about to be read as text or as a tar."""
+    """`start` is the first `START_BYTES` of what is about to be read as text or as a tar."""
     for magic, cause in _CAUSES.items():
         if re.match(magic, start):
             raise InvalidInput(f"{path}: {cause}")
+
+
+def kind_of_text(data: bytes | memoryview) -> str | None:
+    """What these bytes are, if they are text that a failed download leaves in the place of a file."""
+    start = bytes(data[:START_BYTES])
+    if start.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        start = start.decode("utf-16", "replace").encode()
+    if _CONTROL.search(start):  # Samples with no header may begin with any character.
+        return None
+    start = start.removeprefix(codecs.BOM_UTF8).lstrip()
+    return next((kind for kind, pattern in _TEXTS.items() if pattern.match(start)), None)

@@ -18,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.corpus import cutting, editions, mirror, shelf, sound, versions
+from hedgerow.corpus import cutting, editions, mirror, packing, shelf, sound, versions
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
@@ -26,8 +26,8 @@ from hedgerow.corpus.model import (
     BadRow,
     Chunk,
     Command,
-    Empty,
     Head,
+    Opaque,
     Problem,
     Recording,
     Segment,
@@ -36,6 +36,7 @@ from hedgerow.corpus.model import (
     Unreadable,
     recording_of,
 )
+from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.outside import Bounds
 from hedgerow.util import giving_up
 from hedgerow.util.threads import Pool
@@ -191,7 +192,10 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     (lengths, _, is_broken), view = sound.lengths(payloads, verifies=True), memoryview(used)
     doubtful = np.flatnonzero(np.isnan(lengths)).tolist()  # what has a length is audio
     files = ((audio[row], view[offsets[row] : offsets[row + 1]]) for row in doubtful)
-    if is_broken.any() or any(bounds.objection(*each) or sound.is_cut_short(each[1]) for each in files):
+    if is_broken.any() or any(
+        bounds.objection(file, data) or sound.is_cut_short(data) or packing.kind_of_text(data)
+        for file, data in files
+    ):
         return None
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
@@ -243,6 +247,7 @@ def _opened(recording: Recording, is_shared: bool) -> Iterator[str | bytes]:
         with _reading(path):
             if sound.is_cut_short(source):
                 raise BadRow("its audio file is cut short: it ends before the length that its header states")
+            _require_no_text(recording, source)
     try:
         yield source
     except OSError as error:
@@ -251,6 +256,20 @@ def _opened(recording: Recording, is_shared: bool) -> Iterator[str | bytes]:
         if is_local:
             with suppress(OSError):
                 versions.stat(path)
+
+
+def _require_no_text(recording: Recording, source: str | bytes) -> None:
+    """A failed download leaves text under a clip's name. A file with no audio suffix may be meant to hold some."""
+    if isinstance(recording, Opaque) or (isinstance(recording, Span) and recording.is_opaque):
+        return
+    kind = sound.once(_kind_of_file, source) if isinstance(source, str) else packing.kind_of_text(source)
+    if kind and (kind == packing.POINTER or not isinstance(recording, str) or is_audio_file(recording)):
+        raise BadRow(f"{recording if isinstance(recording, str) else 'its clip'} is no audio, but {kind}")
+
+
+def _kind_of_file(path: str) -> str | None:
+    with sound.mapped(path) as data:
+        return packing.kind_of_text(data)
 
 
 def _name_of(recording: Recording) -> Hashable:
@@ -333,7 +352,7 @@ def _read(recording: Recording) -> bytes:
         case _:
             assert isinstance(recording, bytes)
             data = recording
-    if not data and not isinstance(data, Empty):
+    if not data and not isinstance(data, Opaque):
         raise BadRow("its audio is empty (0 bytes)")
     return data
 

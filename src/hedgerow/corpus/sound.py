@@ -112,7 +112,7 @@ def identity(source: str | bytes) -> Hashable:
     return source, info.st_ino, info.st_size, info.st_mtime_ns
 
 
-@lru_cache(256)
+@lru_cache(512)
 def _facts(_: Hashable) -> tuple[threading.Lock, list[Any]]:
     return threading.Lock(), []
 

@@ -30,7 +30,7 @@ from hedgerow.corpus.names import (
     free_name,
     is_audio_file,
 )
-from hedgerow.corpus.packing import refuse_packed
+from hedgerow.corpus.packing import POINTER, START_BYTES, kind_of_text, refuse_packed
 from hedgerow.errors import InvalidInput
 
 MAX_RECORD_CHARS = 64 << 20
@@ -52,7 +52,7 @@ def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
     opener: Any = gzip.open if path.suffix.lower() == ".gz" else open
     versions.stat(path)
     with io.TextIOWrapper(opener(path, "rb"), options.encoding, "surrogateescape", newline="\n") as file:
-        refuse_packed(path, file.buffer.peek(16))
+        refuse_packed(path, file.buffer.peek(START_BYTES))
         yield file
         versions.stat(path, file.fileno())
 
@@ -69,6 +69,8 @@ def decode(data: bytes) -> str:
     """The text of a tar's member, or of a file that describes one clip. Raises ValueError."""
     if b"\0" in data:
         raise ValueError(_ZEROS)
+    if data.startswith(b"version ") and kind_of_text(data) == POINTER:
+        raise ValueError(f"it is {POINTER}")
     return data.decode("utf-8-sig")
 
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from itertools import chain
 from typing import Any, NamedTuple
@@ -27,8 +27,9 @@ from hedgerow.corpus.corrections import (
     with_whole_supervisions,
     without_guesses,
 )
-from hedgerow.corpus.durations import were_changed, with_keys
+from hedgerow.corpus.durations import of_unknown_length, unknown_lengths_note, were_changed, with_keys
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.inventory import NAMES_SHOWN
 from hedgerow.corpus.linking import Linker, with_links
 from hedgerow.corpus.mirror import Mirror
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
@@ -61,6 +62,7 @@ class _Written(NamedTuple):
     commits: list[Commit]
     refused: set[str]
     stored: set[str]  # though they were given as links
+    unmeasured: Sequence[str] = ()
 
 
 class _How(NamedTuple):
@@ -151,12 +153,14 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
 
     def write(batch: list[Chunk]) -> _Written:
         commits, refused, stored = list[Commit](), set[str](), set[str]()
+        unmeasured = list[str]()
         is_placed = any("payload_start" in chunk.places for chunk in batch)
         batch = list(map(with_links, batch))
         for table in _with_omissions(batch) if replace else [_concat(batch)]:
             table = with_keys(table, settings, is_placed, replace)
-            made, left, mended = _write_rows(branch, table, replace, restore, message)
+            made, left, mended, _ = _write_rows(branch, table, replace, restore, message)
             commits, refused, stored = commits + made, refused | left, stored | mended
+            unmeasured += (sample for sample in of_unknown_length(table) if sample not in left)
             is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
             if (
                 made
@@ -164,10 +168,14 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
                 and were_changed(table.filter(is_in) if left else table, Held(store, into))
             ):
                 corpus.note(_CHANGED)
-        return _Written(commits, refused, stored)
+        return _Written(commits, refused, stored, unmeasured)
+
+    first_unmeasured = list[str]()
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
-        commits, refused, stored = writing.result()
+        commits, refused, stored, unmeasured = writing.result()
+        report.unknown_length += len(unmeasured)
+        first_unmeasured.extend(unmeasured[: NAMES_SHOWN - len(first_unmeasured)])
         gone = Held(store, into).withdrawn(refused) if refused and not restore else ()  # while this ran
         rows = [(chunk, *each) for chunk in batch for each in enumerate(chunk.ids())] if refused else []
         for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
@@ -194,6 +202,8 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
                 batch.clear()
         while pending:
             finish(*pending.popleft())
+    if first_unmeasured:
+        corpus.note(unknown_lengths_note(report.unknown_length, first_unmeasured))
     # The clips of rows that were left out are unread too, and are not counted twice.
     _account(corpus, tally, wants_clips=settings.audio and not report.left_out)
     if report.commit:  # the last batch need not have landed last

@@ -21,8 +21,9 @@ from hedgerow.corpus.formats import int96
 from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
 from hedgerow.corpus.json_values import from_json, to_json
-from hedgerow.corpus.model import BadRow, Chunk, Empty, Item, Problem, Reading, Unreadable
-from hedgerow.corpus.names import free_name
+from hedgerow.corpus.model import BadRow, Chunk, Item, Opaque, Problem, Reading, Unreadable
+from hedgerow.corpus.names import free_name, is_audio_file
+from hedgerow.corpus.packing import START_BYTES, refuse_packed
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
 
@@ -33,6 +34,8 @@ _MEASURED_CHUNKS = 16
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     import pyarrow.parquet as pq  # slow to load, and most imports do not need it
 
+    with path.open("rb") as start:
+        refuse_packed(path, start.read(START_BYTES))
     with pq.ParquetFile(
         path,
         buffer_size=1 << 20,
@@ -173,7 +176,9 @@ def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator
         payloads: list[Any] = [audio and Unreadable("it was not read")] * len(batch)
         if wanted:
             data = batch[audio] if audio == "payload" else pc.struct_field(batch[audio], "bytes")
-            payloads = [Empty() if each == b"" else each for each in data.to_pylist()]
+            payloads = [
+                Opaque() if each == b"" else each and Opaque.if_text(each) for each in data.to_pylist()
+            ]
         yield Chunk(
             pa.table({"id": batch["id"].cast(pa.string())} | columns), payloads, str(path), list(lines)
         )
@@ -301,6 +306,13 @@ def _plain(column: pa.Array) -> pa.Array:
     return column.cast(pa.string()) if column.type in (pa.large_string(), pa.string_view()) else column
 
 
+def _is_called_audio(record: dict[str, Any], roles: Roles) -> bool:
+    """A column `payload` may hold any bytes, unless its row names them as an audio file."""
+    return roles.audio != "payload" or any(
+        isinstance(it, str) and is_audio_file(it) for it in record.values()
+    )
+
+
 def _chunk(
     columns: dict[str, pa.Array], lines: range, path: Path, roles: Roles, embedded: bool
 ) -> Iterator[Item]:
@@ -335,6 +347,8 @@ def _chunk(
     rows = []
     for record, line, recording in zip(records, lines, recordings, strict=True):
         try:
+            if recording and not _is_called_audio(record, roles):
+                recording = Opaque.if_text(recording)
             rows.append(roles.row(record, line, recording))
         except BadRow as error:
             yield Problem(file, line, str(error))

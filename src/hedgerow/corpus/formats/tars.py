@@ -15,9 +15,9 @@ from pathlib import Path
 from typing import IO, NamedTuple, Self
 
 from hedgerow.corpus import mirror, tree, versions
-from hedgerow.corpus.model import BadRow, Problem, Reading, Recording, Span
+from hedgerow.corpus.model import BadRow, Opaque, Problem, Reading, Recording, Span
 from hedgerow.corpus.names import is_audio_file
-from hedgerow.corpus.packing import refuse_packed
+from hedgerow.corpus.packing import START_BYTES, refuse_packed
 from hedgerow.corpus.payloads import MAX_PAYLOAD_BYTES
 from hedgerow.errors import InvalidInput
 
@@ -137,7 +137,7 @@ class Tar:
 
     def members(self) -> Iterator[Member]:
         """Everything but folders. Where there is `damage`, it may have begun inside the last member."""
-        refuse_packed(self.path, os.pread(self._file.fileno(), 16, 0))
+        refuse_packed(self.path, os.pread(self._file.fileno(), START_BYTES, 0))
         try:
             tar = tarfile.TarFile(
                 fileobj=self._file, errors="backslashreplace", encoding="utf-8", tarinfo=_Header
@@ -167,6 +167,7 @@ class Tar:
 
     def recording(self, member: Member, reading: Reading) -> Recording:
         """Where to find a member later, or its bytes if they will be gone by then."""
+        is_opaque = not is_audio_file(member.name)
         if member.size < 0 or (self.compressed and reading.wants_audio_in(self.path)):
-            return self.read(member)
-        return Span(str(self.path), member.offset, member.size)
+            return Opaque.if_text(self.read(member)) if is_opaque else self.read(member)
+        return Span(str(self.path), member.offset, member.size, is_opaque=is_opaque)

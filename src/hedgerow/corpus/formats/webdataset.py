@@ -10,7 +10,7 @@ from typing import Any
 from hedgerow.corpus import text
 from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import Audio, BadRow, Empty, Item, Problem, Reading, Row, Unreadable, take_id
+from hedgerow.corpus.model import Audio, BadRow, Item, Opaque, Problem, Reading, Row, Unreadable, take_id
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.stamp import Stamp
 
@@ -99,7 +99,7 @@ def _row(
 
 def _exported(stamp: Stamp, fields: dict[str, Member], number: int, tar: Tar, reading: Reading) -> Row:
     clip = next((fields.pop(field) for field in list(fields) if _is_payload(field, reading)), None)
-    audio = clip and (tar.recording(clip, reading) if clip.size else Empty())
+    audio = clip and (tar.recording(clip, reading) if clip.size else Opaque())
     record: dict[str, Any] = {}
     said = fields.pop("txt", None)
     for field, member in fields.items():
