@@ -1,10 +1,11 @@
 """From a disk or a bucket, with a read failed or a source swapped, an import gives the same rows or fails."""
 
 import itertools
+import os
 import random
 import tarfile
+import time
 from io import BytesIO
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,7 +15,7 @@ from simulated_sources import Bucket, Disk
 from test_corpus_dumps import AUDIO, CORPORA
 
 from hedgerow import HedgerowError, InvalidInput, SourceChanged
-from hedgerow.corpus import import_corpus, mirror, payloads, shelf, versions
+from hedgerow.corpus import import_corpus, mirror, payloads, shelf
 
 A, B = wav(1), wav(2)
 LINE = {"audio_filepath": "a.wav", "duration": 0.1, "shard_id": 0}
@@ -168,7 +169,7 @@ def test_a_policy_that_lists_only_the_corpus_is_enough(plain, bucket):
     )
     for name in "kp":
         bucket.before = lambda what, name=name: 403 * ("?" in what and f"prefix=c/{name}/" not in what)
-        assert attempt(plain, bucket, name, "main")[1]
+        assert attempt(plain, bucket, name, "main", skip=["_delta_log"] * (name == "p"))[1]
 
 
 @pytest.mark.parametrize(
@@ -220,76 +221,69 @@ def test_a_command_is_run_again_by_the_next_import(plain):
         ("metadata/version-hint.text", "data", "metadata"),
     ],
 )
-def test_a_log_that_may_not_be_listed_is_not_taken_for_none(plain, source, mark, named, forbidden):
+@pytest.mark.parametrize("is_own_name", [False, True])
+def test_a_log_that_may_not_be_listed_is_not_taken_for_none(
+    plain, source, mark, named, forbidden, is_own_name
+):
     source.put({mark: "{}", f"{named}/t.parquet": parquet(id=["a"], payload=[A])})
     source.before = lambda what: 403 * what.rstrip("/").endswith(f"c/{forbidden}")
-    with pytest.raises(InvalidInput, match=f"deleted rows.*--skip {forbidden}"):
+    with pytest.raises(InvalidInput, match=f"{forbidden} may not be listed.*--skip _delta_log"):
         import_corpus(plain.store, f"{source.root}/{named}", "main")
-    assert attempt(plain, source, named, "main", skip=[forbidden])[1]
+    assert attempt(plain, source, named, "main", skip=[forbidden if is_own_name else "_delta_log"])[1]
 
 
-@pytest.mark.parametrize("sign", ["time", "size"])
-def test_a_server_with_no_etag_is_checked_by_other_signs(plain, bucket, sign):
-    bucket.signs = lambda data: {"last-modified": str(data == BOTH)} if sign == "time" else {}
-    bucket.put(CASES["table of a tar"])
-    assert attempt(plain, bucket, "t.csv", "sound")[1]
-    other = {"clips.tar": swapped("clips.tar", BOTH) + bytes(512 * (sign == "size"))}
-    with pytest.raises(SourceChanged, match="changed while it was read"):
-        import_corpus(plain.store, f"{bucket.root}/t.csv", "main", on_progress=lambda _: bucket.put(other))
+@pytest.mark.parametrize("case", ["shard", "table of a tar", "samples"])
+@pytest.mark.parametrize("silent", ["always", "listings", "reads", "later reads"])
+def test_a_server_must_send_etags(plain, bucket, case, silent):
+    def before(what):
+        is_silent = {"always": True, "listings": "?" in what, "reads": "?" not in what}.get(silent, started)
+        bucket.signs = (lambda data: {"last-modified": "today"}) if is_silent else signs
+
+    signs, started, bucket.before = bucket.signs, [], before
+    bucket.put(CASES[case])
+    with pytest.raises(SourceChanged, match=f"{bucket.root}.* sends no ETag"):
+        import_corpus(
+            plain.store, f"{bucket.root}/{next(iter(CASES[case]))}", "main", on_progress=started.append
+        )
+    assert not started or plain.rows() == {}
 
 
-def test_a_file_is_another_only_by_its_inode_and_its_ctime(monkeypatch):
-    def look(inode, ctime):
-        info = SimpleNamespace(st_ino=inode, st_ctime_ns=ctime, st_size=1, st_mtime_ns=1)
-        monkeypatch.setattr(versions, "patiently", lambda *_: info)
-        return versions.stat("shard") is info
+@pytest.mark.parametrize("how", ["cp -p", "chmod"])
+@pytest.mark.parametrize(
+    ("case", "file"), [("shard", "w.tar"), ("table of a tar", "clips.tar"), ("samples", "r.wav")]
+)
+def test_any_change_of_a_files_ctime_stops_the_import(lab, case, file, how):
+    def change(_):
+        while path.stat().st_ctime_ns == first.st_ctime_ns:  # The kernel's clock moves in ticks.
+            time.sleep(0.001)
+            if how == "cp -p":
+                with path.open("r+b") as opened:
+                    opened.write(swapped(file, CASES[case][file]))
+                os.utime(path, ns=(first.st_atime_ns, first.st_mtime_ns))
+            else:
+                path.chmod(0o644)
 
-    with versions.noting():
-        assert look(1, 1) and look(2, 1) and look(1, 2)
-        with pytest.raises(SourceChanged):
-            look(2, 2)
+    first = (path := write(lab.folder, CASES[case]) / file).stat()
+    with pytest.raises(SourceChanged, match=f"{file} changed while it was read"):
+        lab.load({}, next(iter(CASES[case])), on_progress=change)
+    assert lab.rows() == {}
+    assert lab.load({}, next(iter(CASES[case])))
 
 
 @pytest.mark.parametrize(
-    ("folder", "column", "log"),
-    [("data", "n", "metadata"), ("ab", "n", "_delta_log"), ("2020", "_hoodie_commit_time", ".hoodie")],
+    ("folder", "column"), [("data", "n"), ("ab", "n"), ("2020", "_hoodie_commit_time"), ("data", "plain")]
 )
-def test_a_table_whose_log_may_not_be_seen_is_known_by_its_files(plain, bucket, folder, column, log):
+def test_parquet_is_refused_where_nothing_above_it_may_be_seen(plain, bucket, folder, column):
     marks = [{"PARQUET:field_id": number} if column == "n" else None for number in "12"]
     schema = pa.schema(
         [pa.field(name, pa.string(), metadata=it) for name, it in zip(["id", column], marks, strict=True)]
     )
     pq.write_table(pa.table([["deleted"], ["x"]], schema=schema), file := BytesIO())
-    bucket.put({f"{folder}/t.parquet": file.getvalue(), f"{folder}2/t.parquet": parquet(id=["a"])})
+    bucket.put({"metadata/v1.metadata.json": "{}", f"{folder}/t.parquet": file.getvalue()})
     bucket.before = lambda what: 403 * (f"c/{folder}" not in what)
-    with pytest.raises(InvalidInput, match=f"deleted rows.*--skip {log}"):
+    with pytest.raises(InvalidInput, match=r"may not be listed.*deleted rows.*--skip _delta_log"):
         import_corpus(plain.store, f"{bucket.root}/{folder}", "main")
-    assert import_corpus(plain.store, f"{bucket.root}/{folder}2", "main").added == 1
-    assert import_corpus(plain.store, f"{bucket.root}/{folder}", "main", skip=[log]).added == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like plain Parquet")
-def test_a_table_is_refused_though_nothing_above_its_data_may_be_seen(plain, bucket):
-    bucket.put({"metadata/v1.metadata.json": "{}", "data/t.parquet": parquet(id=["deleted"], payload=[A])})
-    bucket.before = lambda what: 403 * ("c/data" not in what)
-    assert attempt(plain, bucket, "data", "main") == ({}, False)
-
-
-def test_a_tar_that_is_replaced_with_no_sign_gives_no_row_other_audio(plain, bucket):
-    bucket.signs = lambda data: {}
-    bucket.put(CASES["table of a tar"])
-    other = {"clips.tar": swapped("clips.tar", BOTH)}
-    rows, _ = attempt(plain, bucket, "t.csv", "main", on_progress=lambda _: bucket.put(other))
-    assert not [id for id, row in rows.items() if row["payload"] != {"a": A, "b": B}[id]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the audio itself has changed")
-def test_nor_does_one_whose_headers_stay_too(plain, bucket):
-    bucket.signs = lambda data: {}
-    bucket.put(CASES["shard"])
-    other = {"w.tar": tar(("a.wav", B), ("a.txt", "2"), ("b.wav", A), ("b.txt", "1"))}
-    rows, _ = attempt(plain, bucket, "w.tar", "main", on_progress=lambda _: bucket.put(other))
-    assert not [row for row in rows.values() if row["payload"] != {"1": A, "2": B}[row["txt"]]]
+    assert import_corpus(plain.store, f"{bucket.root}/{folder}", "main", skip=["_delta_log"]).added == 1
 
 
 def test_no_other_bucket_is_searched_for_a_tables_log(plain, bucket):

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import errno
 import os
-import tarfile
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -164,7 +163,8 @@ class Mirror:
         name, _, prefix = start.removeprefix(SCHEME).partition("/")
         for key, size, tag in Bucket(name).listing(prefix, delimiter):
             self._sizes.add(url := f"{SCHEME}{name}/{key}", size)
-            versions.note(url, *((tag, "tag") if tag else (str(size), "size")))
+            if size or tag:  # A folder has neither.
+                versions.note(url, versions.of_object(url, tag))
             for folder in _folders_of(url):
                 self._folders.setdefault(folder, False)
             self._folders[folder] |= is_audio_file(key)
@@ -199,12 +199,9 @@ def remote(path: object) -> str | None:
 def get(url: str, offset: int, size: int) -> bytes:
     """Of the object as it was at first sight. Less, if it ends."""
     bucket, _, key = url.removeprefix(SCHEME).partition("/")
-
-    def check(signs: dict[str, str]) -> None:
-        for sign, version in signs.items():
-            versions.require(url, version, sign)
-
-    return Bucket(bucket).read(key, offset, size, check)
+    return Bucket(bucket).read(
+        key, offset, size, lambda tag: versions.require(url, versions.of_object(url, tag))
+    )
 
 
 def read(path: str, offset: int, size: int) -> bytes:
@@ -213,21 +210,8 @@ def read(path: str, offset: int, size: int) -> bytes:
     assert found
     found[0].unplaced.pop(url := found[1], None)
     try:
-        # With no ETag, only the header before a member shows that the tar is still the one that was listed.
-        header = b"" if versions.is_noted(url, "tag") else _tar_header(found[0], path, offset)
-        if not (data := get(url, offset - len(header), len(header) + size)).startswith(header):
-            raise versions.changed(url)
-        return data[len(header) :]
+        return get(url, offset, size)
     except (FileNotFoundError, PermissionError) as error:
         raise BadRow(f"cannot read {url}: {error}") from None
     except OSError as error:
         raise versions.unreadable(url, error) from None
-
-
-def _tar_header(held: Mirror, path: str, offset: int) -> bytes:
-    """The mirror's copy of that of the member which starts there, if one does."""
-    if offset < tarfile.BLOCKSIZE or (path := os.path.normpath(path)) not in held.copied:
-        return b""
-    with open(path, "rb") as file:
-        block = os.pread(file.fileno(), tarfile.BLOCKSIZE, offset - tarfile.BLOCKSIZE)
-    return block if block[257:262] == b"ustar" else b""

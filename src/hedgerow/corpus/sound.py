@@ -109,7 +109,7 @@ def identity(source: str | bytes) -> Hashable:
     if isinstance(source, bytes):
         return xxhash.xxh3_128_digest(source)
     info = os.stat(source)
-    return source, info.st_ino, info.st_size, info.st_mtime_ns
+    return source, info.st_ino, info.st_size, info.st_mtime_ns, info.st_ctime_ns
 
 
 @lru_cache(512)

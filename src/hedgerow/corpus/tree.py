@@ -8,7 +8,6 @@ import re
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
-from functools import cache
 from pathlib import Path
 
 from hedgerow.corpus import mirror, versions
@@ -16,16 +15,14 @@ from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
 
+_ANY_LOG = "_delta_log"
+"""To skip this name is to look for no table's log."""
 _TABLE_LOGS = {
-    "_delta_log": ("Delta Lake", r".*\.json", [f"{0:020}.json", "_last_checkpoint"]),
-    ".hoodie": ("Hudi", r"hoodie\.properties", ["hoodie.properties"]),
-    "metadata": (
-        "Iceberg",
-        r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro",
-        ["version-hint.text", "v1.metadata.json"],
-    ),
+    "_delta_log": ("Delta Lake", r".*\.json"),
+    ".hoodie": ("Hudi", r"hoodie\.properties"),
+    "metadata": ("Iceberg", r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro"),
 }
-"""By its folder, each kind of table with the names in its log, and those to try where it cannot be listed."""
+"""By its folder, each kind of table with the names in its log."""
 
 
 def exists(path: str | Path) -> bool | None:
@@ -137,57 +134,32 @@ def require_finished(folder: Path) -> None:
 
 def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
-    folders = {Path(os.path.abspath(file)).parent: file for file in files}
-    # A table's log lies just above its partitions.
+    folders = {Path(os.path.abspath(file)).parent for file in files}
     above = {
         up
         for each in folders
         for up in (each, *each.parents)
         if mirror.bucket_of(up) == mirror.bucket_of(each)
     }
-    roots = {each.parent for each in above if "=" in each.name and "=" not in each.parent.name}
-    marked = cache(lambda: set(map(_log_by_marks, folders.values())))
+    unseen = None
     for folder in sorted(above):
-        for name, (kind, pattern, usual) in _TABLE_LOGS.items():
-            if is_skipped(folder, name, options):
+        for name, (kind, pattern) in _TABLE_LOGS.items():
+            if is_skipped(folder, name, options) or is_skipped(folder, _ANY_LOG, options):
                 continue
-            if is_log := _is_log(folder / name, pattern, usual):
+            if is_log := _is_log(folder / name, pattern):
                 raise InvalidInput(
                     f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
                     f"plain Parquet, or to read every file, use --skip {name}"
                 )
-            is_likely = name != "metadata" or folder / "data" in above
-            if (
-                is_log is None
-                and is_likely
-                and (
-                    exists(f"{folder / name}/")
-                    or (name == "_delta_log" and folder in roots)
-                    or name in marked()
-                )
-            ):
-                raise InvalidInput(
-                    f"{folder} may be a table of {kind}, whose files may hold deleted rows, and {name} in it may "
-                    f"not be listed; allow that, or to read every file, use --skip {name}"
-                )
+            unseen = folder / name if is_log is None else unseen
+    if unseen:
+        raise InvalidInput(
+            f"{unseen} may not be listed, so this Parquet may be a table of Delta Lake, Hudi or Iceberg, whose "
+            f"files may hold deleted rows; allow that, or to read every file, use --skip {_ANY_LOG}"
+        )
 
 
-def _log_by_marks(file: Path) -> str | None:
-    """Hudi adds columns to its files. Iceberg numbers theirs, as Delta Lake does once it has renamed one."""
-    import pyarrow.parquet as pq
-
-    try:
-        schema = versions.patiently(file, lambda: pq.read_schema(file))
-    except (OSError, ValueError):  # Reading its rows will say what is wrong.
-        return None
-    if "_hoodie_commit_time" in schema.names:
-        return ".hoodie"
-    if not all(b"PARQUET:field_id" in (field.metadata or ()) for field in schema):
-        return None
-    return "metadata" if "data" in Path(os.path.abspath(file)).parts else "_delta_log"
-
-
-def _is_log(folder: Path, pattern: str, usual: list[str]) -> bool | None:
+def _is_log(folder: Path, pattern: str) -> bool | None:
     """None if we may not look."""
     try:
         show(folder)
@@ -195,17 +167,9 @@ def _is_log(folder: Path, pattern: str, usual: list[str]) -> bool | None:
             re.fullmatch(pattern, each) for each in versions.patiently(folder, lambda: os.listdir(folder))
         )
     except PermissionError:
-        return any(_can_be_found(folder / name) for name in usual) or None
+        return None
     except OSError:
         return False
-
-
-def _can_be_found(path: Path) -> bool:
-    if not (found := mirror.of(path)):
-        return bool(exists(path))
-    with _asking(found[1]), suppress(PermissionError, FileNotFoundError):
-        return bool(mirror.get(found[1], 0, 1))
-    return False
 
 
 def names_in(folder: Path) -> list[str]:

@@ -43,29 +43,36 @@ def noting() -> Iterator[None]:
             _seen.reset(before)
 
 
-def note(source: str, version: str, sign: str = "") -> bool:
-    """Whether this is the version that was seen first, by that sign. An empty one says nothing."""
-    if not version or not (seen := _seen.get()):
+def note(source: str, version: str) -> bool:
+    """Whether this is the version that was seen first."""
+    if not (seen := _seen.get()):
         return True
-    return seen.versions.add(key := sign + ascii(source), version) or bool(seen.versions.get(key) == version)
+    return seen.versions.add(key := ascii(source), version) or bool(seen.versions.get(key) == version)
 
 
-def is_noted(source: str, sign: str) -> bool:
-    return bool((seen := _seen.get()) and seen.versions.get(sign + ascii(source)))
-
-
-def require(source: str, version: str, sign: str = "") -> None:
-    if not note(source, version, sign):
+def require(source: str, version: str) -> None:
+    if not note(source, version):
         raise changed(source)
 
 
+def of_object(url: str, etag: str) -> str:
+    """Only its ETag shows that an object is still the one that was listed."""
+    if not etag:
+        raise SourceChanged(
+            f"the server of {url} sends no ETag, so a change during the import would go unseen; "
+            "copy the corpus to a disk, and import it from there",
+            place=url,
+        )
+    return etag
+
+
 def stat(path: str | os.PathLike[str], descriptor: int | None = None) -> os.stat_result:
-    """Of a file, which may be open, as it was at first sight."""
+    """Of a file, which may be open, as it was at first sight.
+
+    Any write moves the ctime, and no program can put that back. The inode does not count, since FUSE may renumber it.
+    """
     info = patiently(path, lambda: os.stat(path if descriptor is None else descriptor))
-    require(name := os.fspath(path), f"{info.st_size} {info.st_mtime_ns}")
-    # Another file differs in both. FUSE may number one file anew, and a chmod moves its ctime.
-    if not any([note(name, str(info.st_ino), "inode"), note(name, str(info.st_ctime_ns), "ctime")]):
-        raise changed(name)
+    require(os.fspath(path), f"{info.st_size} {info.st_mtime_ns} {info.st_ctime_ns}")
     return info
 
 

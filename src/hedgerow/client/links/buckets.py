@@ -47,21 +47,19 @@ class Bucket:
                 "AWS_REGION, AWS_ENDPOINT_URL or a credential has a character that is not plain ASCII"
             )
 
-    def read(
-        self, key: str, offset: int, size: int, check: Callable[[dict[str, str]], object] = str
-    ) -> bytes:
-        """Less, if the object ends. `check` is given the ETag of what was read, or else its time and size."""
+    def read(self, key: str, offset: int, size: int, check: Callable[[str], object] = str) -> bytes:
+        """Less, if the object ends. `check` is given the ETag of what was read, which may be empty."""
         if not size:
             return b""
         answer, body = self._get(
             f"{self._path}/{quote(key)}", "", {"range": f"bytes={offset}-{offset + size - 1}"}
         )
-        sent, _, whole = answer.getheader("content-range", "").partition("/")
-        tag = _tag(answer.getheader("etag", ""))
-        length = str(len(body)) if answer.status == 200 else whole.strip("*")
-        check({"tag": tag} if tag else {"time": answer.getheader("last-modified", ""), "size": length})
+        if answer.status == 416:
+            return b""
+        check(_tag(answer.getheader("etag", "")))
         if answer.status != 206:  # HTTP lets a server send all of it.
             return body[offset : offset + size]
+        sent, _, whole = answer.getheader("content-range", "").partition("/")
         end = offset + len(body)
         if sent != f"bytes {offset}-{end - 1}" or (len(body) != size and whole != str(end)):
             raise OSError(f"{self._url.netloc} sent other bytes than were asked for")
