@@ -94,7 +94,7 @@ def test_a_whole_file_is_not_made_a_part_without_its_audio(lab):
     assert correct(lab, "duration", "4")["a"]["duration"] == 4
 
 
-def test_a_row_with_no_record_takes_no_new_number_until_its_import_is_run_again(lab):
+def test_a_rerun_records_the_times_of_a_row_that_has_no_record(lab):
     row = {
         "path": "r.wav",
         "cue_in": 1.0,
@@ -106,8 +106,10 @@ def test_a_row_with_no_record_takes_no_new_number_until_its_import_is_run_again(
     row |= {"id": "a", "payload": wav(0, 4), "text": "room 5"}  # as 0.6.0 wrote it
     lab.store.create_branch("main").import_rows(pa.Table.from_pylist([row]))
     assert correct(lab, "text", "6")["a"]["text"] == "6"
-    for name in "cue_out", "n":
-        assert correct(lab, name, "3")["a"][name] == row[name] and "run its import again" in lab.complaints()
+    for name in "cue_out", "n":  # Its place is in other columns, which stay.
+        before = lab.rows()["a"]
+        assert correct(lab, name, "3")["a"] == before | {name: 3}
+        correct(lab, name, row[name])
     load(lab, "cue_in,cue_out,n,text", "1.0,2.0,1,6", times="seconds", **CUES)
     assert (lab.report.unchanged, lab.rows()["a"][RECORD]) == (1, "cue_in,cue_out")
     assert (correct(lab, "cue_out", "3")["a"]["cue_out"], correct(lab, "n", "3")["a"]["n"]) == (2, 3)
@@ -124,7 +126,11 @@ def test_nor_does_a_row_move_as_it_comes_back(lab, whole, how):
     # A reverted row does not come back: its line makes a new one, with no audio to be misplaced in.
     assert correct(lab, "end", "3", restore=True) == ({} if how == "remove" else {"a": {"end": 3}})
     (lab.folder / "s.wav").write_bytes(wav())
-    row = correct(lab, "path", "s.wav", restore=True)["a"]
+    if how == "remove":
+        assert (
+            correct(lab, "path", "s.wav", restore=True) == {} and "lacks 'end', 'start'" in lab.complaints()
+        )
+    row = correct(lab, "path,start,end", "s.wav,,", restore=True)["a"]
     assert (row["payload"], row.get("payload_start"), row[KEY]) == (wav(), None, 0.1)
 
 
@@ -141,11 +147,14 @@ def test_nor_does_a_row_move_as_it_comes_back(lab, whole, how):
         ("start,end", "1.5,", (1.5, 2.5)),
     ],
 )
-def test_audio_gives_the_place_whatever_columns_stay_and_takes_the_keys(
-    lab, whole, old, columns, cells, part
-):
+def test_audio_gives_the_place_in_any_columns_and_takes_the_keys(lab, whole, old, columns, cells, part):
     load(lab, *old, whole)
     lab.store.branch("main").attach("p", {"id": ["a"], "f0": [1.0]})
+    if others := sorted({*old[0].split(",")}.difference(columns.split(","))):
+        before = lab.rows()
+        assert correct(lab, f"path,{columns}", f"r.wav,{cells}", whole_recordings=whole) == before
+        assert f"lacks {others[0]!r}" in lab.complaints()
+        columns, cells = ",".join([columns, *others]), cells + "," * len(others)
     for _ in range(2):
         row = correct(lab, f"path,{columns}", f"r.wav,{cells}", whole_recordings=whole)["a"]
         assert (row[KEY], row.get("p/f0")) == (part[1], None)

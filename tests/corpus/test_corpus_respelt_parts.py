@@ -70,28 +70,25 @@ def as_0_6_cut_them(lab, **columns):
         main.attach("import", {"id": ["first", "x"], "duration": [1.0, 1.0]})
 
 
-@pytest.mark.parametrize("beside", [{}, {"duration": [1.0, 1.0]}])
-@pytest.mark.parametrize("unit", UNITS.values())
-def test_the_times_of_a_clip_that_0_6_cut_by_named_columns_change_only_with_its_audio(lab, unit, beside):
-    as_0_6_cut_them(lab, a=[0 * unit, 3 * unit], b=[unit, 4 * unit], **beside)
+@pytest.mark.parametrize(
+    "columns",
+    [
+        *({"a": [0 * unit, 3 * unit], "b": [unit, 4 * unit]} for unit in UNITS.values()),
+        {"a": [0.0, 3.0], "b": [1.0, 4.0], "duration": [1.0, 1.0]},
+        {"a": [0.0, 3.0], "duration": [1.0, 1.0]},
+        {"a": [5, 2], "down": [3, 1], "label": [0, 1], "samples": [8000, 8000]},
+        {"a": [1, 3], "b": [2, 4], "path": ["1.wav", "2.wav"]},
+        {"a": [1, 3], "b": [2, 4], "path": ["r.wav", "r.wav"]},
+        {"a": [1, 3], "b": [2, 4], "path": ["r.wav"] * 2, "start": [5.0, 6.0], "end": [6.0, 7.0]},
+        {"a": [16_000] * 2, "b": [48_000] * 2},
+        {"a": [1.0] * 2, "b": [2.0] * 2},
+        {"a": [1, 3], "index": [0, 2], "source": ["tape.wav"] * 2},
+    ],
+)
+def test_a_cell_that_no_name_or_key_makes_a_time_is_stored_as_given(lab, columns):
+    as_0_6_cut_them(lab, **columns)
     before = lab.rows()
-    for line in "a\nx,7", "b\nx,7", "b\nfirst,7":
-        assert lab.load({"t.csv": f"id,{line}\n"}, replace=True) == before
-        assert "places it in its recording" in lab.complaints()
-    assert lab.load({"t.csv": f"id,a,score\nx,{3 * unit},0.25\n"}, replace=True)["x"]["score"] == 0.25
-    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True, times="ignore")["x"]["a"] == 7
-
-
-def test_numbers_that_lie_a_clips_length_apart_by_chance_may_change(lab):
-    as_0_6_cut_them(lab, up=[5, 2], down=[3, 1], label=[0, 1], samples=[8000, 8000])
-    row = lab.load({"t.csv": "id,up,label,samples\nx,3,0,1\n"}, replace=True)["x"]
-    assert (row["up"], row["label"], row["samples"]) == (3, 0, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its start looks like any other number")
-def test_so_does_the_start_of_one_that_0_6_cut_by_a_duration(lab):
-    as_0_6_cut_them(lab, a=[0.0, 3.0], duration=[1.0, 1.0])
-    assert lab.load({"t.csv": "id,a\nx,1.5\n"}, replace=True)["x"]["a"] == 3
+    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True) == before | {"x": before["x"] | {"a": 7}}
 
 
 @pytest.mark.parametrize("whole", [False, True])
@@ -100,28 +97,3 @@ def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
     lab.store.create_branch("main").remove(list(lab.load(files, "x/t.csv", whole_recordings=whole)))
     longer = {"t.csv": "path,start,end\nx/r.wav,1.0,2.0\nx/r.wav,2.0,3.0\n"}
     assert list(lab.load(longer, "t.csv", whole_recordings=not whole)) == ["x/r.wav@2.0+1.0"]
-
-
-@pytest.mark.parametrize(("paths", "kept"), [(["1.wav", "2.wav"], 7), (["r.wav", "r.wav"], 3)])
-def test_integers_one_apart_place_clips_of_a_second_only_in_a_shared_recording(lab, paths, kept):
-    as_0_6_cut_them(lab, a=[1, 3], b=[2, 4], path=paths)
-    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == kept
-
-
-@pytest.mark.parametrize(
-    "columns",
-    [
-        {"a": [1, 3], "b": [2, 4], "path": ["r.wav"] * 2, "start": [5.0, 6.0], "end": [6.0, 7.0]},
-        {"a": [16_000] * 2, "b": [48_000] * 2},
-        {"a": [1.0] * 2, "b": [2.0] * 2},
-    ],
-)
-def test_nor_do_labels_beside_usual_times_or_constants(lab, columns):
-    as_0_6_cut_them(lab, **columns)
-    assert lab.load({"t.csv": "id,a\nx,7\n"}, replace=True)["x"]["a"] == 7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="windows that 0.6.0 cut look the same")
-def test_a_label_of_whole_clips_that_name_one_source_may_change(lab):
-    as_0_6_cut_them(lab, label=[1, 3], index=[0, 2], source=["tape.wav"] * 2)
-    assert lab.load({"t.csv": "id,label\nx,7\n"}, replace=True)["x"]["label"] == 7

@@ -1,7 +1,7 @@
-"""A correction leaves no time in a row that its clip has moved away from."""
+"""A line that changes a row's audio gives each of the row's times, or is reported."""
 
 import pytest
-from corpora import jsonl, wav
+from corpora import jsonl, parquet, wav
 from test_parts_against_decoding import lab  # noqa: F401
 
 # ruff: noqa: F811
@@ -11,16 +11,16 @@ OLD = {"start": 1.0, "end": 2.5, "duration": 1.5}
 @pytest.mark.parametrize("whole", [False, True])
 @pytest.mark.parametrize("beside", [{}, OLD])
 @pytest.mark.parametrize(
-    ("given", "kept"),
+    "given",
     [
-        ({"start": 3.0, "duration": 0.5}, {}),
-        ({"start": 1.0, "end": 2.0}, {}),
-        ({"offset": 2.25, "duration": 1.5}, {}),
-        ({"start": 2.0, "end": 3.5}, {"duration": 1.5}),
-        ({"start": 1.0, "duration": 1.5}, {"end": 2.5}),
+        {"start": 3.0, "duration": 0.5},
+        {"start": 1.0, "end": 2.0},
+        {"offset": 2.25, "duration": 1.5},
+        {"start": 2.0, "end": 3.5},
+        {"start": 1.0, "duration": 1.5},
     ],
 )
-def test_an_omitted_time_is_kept_only_if_it_holds(lab, given, kept, beside, whole):
+def test_a_time_may_be_omitted_only_if_the_clip_stays(lab, given, beside, whole):
     def load(times, others, **options):
         lines = [{"id": "a", "path": "r.wav", **times}] + [{"id": "b", "path": "r.wav", **others}] * bool(
             others
@@ -29,32 +29,87 @@ def test_an_omitted_time_is_kept_only_if_it_holds(lab, given, kept, beside, whol
         return [{name: rows[id][name] for name in (*OLD, "offset") if rows[id].get(name)} for id in "ab"]
 
     load(OLD, OLD)
+    before = lab.rows()
     beside = {} if "offset" in given else beside  # A manifest has one column of starts.
+    load(given, beside, replace=True, format="jsonl")
+    assert lab.rows() == before
+    assert lab.report.left_out == (not given.items() <= OLD.items())
     for _ in range(2):
-        assert load(given, beside, replace=True, format="jsonl") == [given | kept, OLD]
+        assert load(dict.fromkeys(OLD) | given, beside, replace=True, format="jsonl") == [given, OLD]
     assert lab.report.added == lab.report.left_out == 0
 
 
-@pytest.mark.parametrize("path", ["new.wav", "old.wav"])
-@pytest.mark.parametrize(("start", "end"), [(0.25, 0.75), (30.0, 31.0), (1.0, 9.0)])
-def test_times_that_cut_nothing_outlast_a_new_path(lab, start, end, path):
-    lab.load(
-        {"t.csv": f"id,path,start,end\na,old.wav,{start},{end}\n", "old.wav": wav(0, 1)},
-        "t.csv",
-        times="ignore",
-    )
-    row = lab.load({"t.csv": f"id,path\na,{path}\n", path: wav(5, 2)}, "t.csv", replace=True, format="csv")[
-        "a"
-    ]
-    assert (row["start"], row["end"], row["payload"]) == (start, end, wav(5, 2))
+@pytest.mark.parametrize("how", ["there", "removed", "ignoring times", "from another folder"])
+@pytest.mark.parametrize(
+    ("names", "times", "options"),
+    [
+        ("start,end", "0.25,0.75", {"times": "ignore"}),
+        ("start,end", "30.0,31.0", {"times": "ignore"}),
+        ("start,end", "1.0,9.0", {"times": "ignore"}),
+        ("start,end", "1.0,2.5", {}),
+        ("start,end", "1.0,2.5", {"whole_recordings": True}),
+        ("start,end", "1.0,2.5", {"audio": False}),
+        ("offset_ms,duration_ms", "3000,1000", {}),
+        ("offset_ms,duration_ms", "3000,1000", {"whole_recordings": True}),
+        ("cue_in,cue_out", "1.0,2.5", {"time_columns": ("cue_in", "cue_out")}),
+        ("duration", "4.0", {}),
+        ("length", "0:04", {}),
+    ],
+)
+def test_a_new_path_needs_each_time(lab, names, times, options, how):
+    files = {"t.csv": f"id,path,{names}\na,r.wav,{times}\n", "r.wav": wav(0, 4)}
+    lab.load(files, "t.csv", **options)
+    lab.store.branch("main").remove(["a"] * (how == "removed"))
+    before, folder = lab.rows(), "fix/" * (how == "from another folder")
+
+    def correct(columns):
+        table = ",".join(["id", "path", *columns]) + "\na,r.wav" + "," * len(columns)
+        files = {f"{folder}t.csv": table, f"{folder}r.wav": wav(5, 4)}
+        times = "ignore" if how == "ignoring times" else None
+        return lab.load(files, f"{folder}t.csv", restore=True, format="csv", times=times)
+
+    for columns in [], names.split(",")[1:]:
+        assert correct(columns) == before
+        assert "must give each" in lab.complaints() and repr(names.split(",")[0]) in lab.complaints()
+    row = correct(names.upper().split(",") if how == "there" else names.split(","))["a"]
+    assert row["payload"] == wav(5, 4) and not any(map(row.get, names.split(",")))
+
+
+def test_the_same_audio_under_a_new_path_needs_none(lab):
+    before = lab.load({"t.csv": "id,path,duration\na,old.wav,1.0\n", "old.wav": wav(0, 1)}, "t.csv")
+    after = lab.load({"t.csv": "id,path\na,new.wav\n", "new.wav": wav(0, 1)}, "t.csv", replace=True)
+    assert after == {"a": before["a"] | {"path": "new.wav"}}
+
+
+def test_a_cell_that_is_empty_or_can_be_no_time_need_not_be_given(lab):
+    table = "id,path,from,start_time,duration,score\na,r.wav,en,2020-01-01,,3\nb,s.wav,en,2020-01-01,1.0,3\n"
+    before = lab.load({"t.csv": table, "r.wav": wav(0, 1), "s.wav": wav(1, 1)}, "t.csv")
+    files = {"t.csv": "id,path\na,r.wav\nb,s.wav\n", "r.wav": wav(2, 2), "s.wav": wav(3, 2)}
+    after = lab.load(files, "t.csv", replace=True)
+    assert after == before | {"a": before["a"] | {"payload": wav(2, 2), "import/duration": 2}}
+    assert [problem.id for problem in lab.report.problems] == ["b"]
 
 
 @pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize("file", ["t.csv", "t.jsonl", "t.parquet"])
 @pytest.mark.parametrize(
-    ("names", "times"), [("start,end", "1.0,2.5"), ("offset_ms,duration_ms", "3000,1200")]
+    "given",
+    [
+        {"start_ms": 2000, "end_ms": 2500},
+        {"start": 2.0, "end_ms": 2500},
+        {"start": 2.0, "dur_ms": 500},
+        {"begin": 2.0, "stop": 2.5},
+    ],
 )
-def test_times_that_cut_a_clip_do_not(lab, names, times, whole):
-    files = {"t.csv": f"id,path,{names}\na,r.wav,{times}\n", "r.wav": wav(0, 4), "new.wav": wav(5, 2)}
-    lab.load(files, "t.csv", whole_recordings=whole)
-    row = lab.load({"t.csv": "id,path\na,new.wav\n"}, "t.csv", replace=True)["a"]
-    assert [row.get(name) for name in ("payload", *names.split(","))] == [wav(5, 2), None, None]
+def test_the_new_times_may_be_in_other_columns_than_the_emptied_ones(lab, given, file, whole):
+    lab.load({"t.jsonl": jsonl({"id": "a", "path": "r.wav", **OLD}), "r.wav": wav(0, 4)}, "t.jsonl")
+    line = {"id": "a", "path": "r.wav"} | dict.fromkeys(OLD) | given
+    table = {
+        "t.csv": ",".join(line) + "\n" + ",".join(str(cell or "") for cell in line.values()),
+        "t.jsonl": jsonl(line),
+        "t.parquet": parquet(**{name: [cell] for name, cell in line.items()}),
+    }[file]
+    row = lab.load({file: table}, file, replace=True, whole_recordings=whole)["a"]
+    assert {name: row.get(name) for name in (*OLD, *given)} == dict.fromkeys(OLD) | given
+    assert (row["import/duration"], row.get("payload_start")) == (0.5, 2.0 if whole else None)
+    assert row["payload"] == (wav(0, 4) if whole else wav(16_000, 0.5))

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
+from itertools import chain
 from typing import Any
 
 from hedgerow.corpus import sound
 from hedgerow.corpus.model import BadRow
 from hedgerow.corpus.names import PLACE_COLUMNS, TIME_COLUMNS_KEY
-from hedgerow.corpus.times import as_seconds, span_columns
+from hedgerow.corpus.times import as_seconds, is_time, span_columns
 
 _AGREE_S = sound.ROUNDING_S + sound.WHOLE_WITHIN_S
 LENGTH_COLUMNS = ("duration", "end")
@@ -44,11 +45,29 @@ def length(row: Mapping[str, Any], seconds: float = math.inf) -> float:
         return math.nan
 
 
-def may_place(names: Iterable[str]) -> list[str]:
-    """Those of a branch's columns that can show a row to be a part of a recording, and say which."""
-    starts, ends, durations = span_columns(frozenset(names := list(names)))
+def are_same(one: Mapping[str, Any], other: Mapping[str, Any]) -> bool:
+    """Whether two rows with one payload mean the same part of it."""
+    is_alike = all(one.get(name) == other.get(name) for name in ("payload_start", "payload_channels"))
+    return is_alike and length(one) == length(other)
+
+
+def timing(names: Collection[str]) -> list[str]:
+    """Those of a branch's columns that may be a row's times or its place, or say which others are."""
     own = [name for name in names if name in (*PLACE_COLUMNS, TIME_COLUMNS_KEY)]
-    return [*own, *starts, *ends, *durations, "channel"] if own or starts else []
+    return [*own, *chain(*span_columns(frozenset(names)))]
+
+
+def may_place(names: Collection[str]) -> bool:
+    """Whether these columns of a branch can show a row to be a part of a recording."""
+    return bool(
+        span_columns(frozenset(names)).starts or {*PLACE_COLUMNS, TIME_COLUMNS_KEY}.intersection(names)
+    )
+
+
+def times(row: Mapping[str, Any]) -> set[str]:
+    """The columns in which a row has a time: those of usual names, and those that its import was told of."""
+    usual = {name for name in chain(*span_columns(frozenset(row))) if is_time(row[name])}
+    return usual | {name for name in chosen(row) if row.get(name) not in (None, "")}
 
 
 def chosen(row: Mapping[str, Any]) -> set[str]:

@@ -167,9 +167,12 @@ class TimeColumns:
         self.start = (
             None if options.times == "ignore" or "payload_start" in names else next(iter(starts), None)
         )
-        self.end = min(ends, key=lambda end: not self.start or end.rest != self.start.rest, default=None)
+        ends.sort(key=lambda end: not self.start or end.rest != self.start.rest)
         # Beside an end, a `length` is as likely the transcript's.
-        self.duration = next((each for each in durations if not self.end or "dur" in each.name.lower()), None)
+        durations = [each for each in durations if not ends or "dur" in each.name.lower()]
+        self.end, self.duration = next(iter(ends), None), next(iter(durations), None)
+        self._roles = starts, ends, durations
+        self.candidates = [column.name for role in self._roles for column in role]
         self.names = [column.name for column in (self.start, self.end, self.duration) if column]
         self.unused = {"end", "duration"}.intersection(columns if options.time_columns else ()) - {
             *self.names
@@ -182,15 +185,23 @@ class TimeColumns:
             self._usual_unit = "frames"
         self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
         if self.start and len(starts) > 1:
-            reading.note(f"clips are cut by {self.start.name!r}, not {starts[1].name!r}; see --time-columns")
+            reading.note(
+                f"clips are cut by {self.start.name!r}, not {starts[1].name!r}, if it is given; see --time-columns"
+            )
 
     def audio(self, record: dict[str, Any], recording: Recording) -> Timed | Recording:
-        self._gaps.update(name for name in self.names if record.get(name) in (None, ""))
-        if not self.start or not (start := _time(record, self.start)):
-            if self.start and _time(record, self.end):
+        first, last, length = self.start, self.end, self.duration
+        if empty := [name for name in self.candidates if record.get(name) in (None, "")]:
+            self._gaps.update(empty)
+            # A correction empties the columns of a row's old times, and may give the new ones in others.
+            first, last, length = (
+                min(role, key=lambda column: column.name in empty, default=None) for role in self._roles
+            )
+        if not self.start or not (start := _time(record, first)):
+            if self.start and _time(record, last):
                 raise BadRow(f"it has an end and no {self.start.name}")
             return recording
-        end, duration = _time(record, self.end, open_end=True), _time(record, self.duration)
+        end, duration = _time(record, last, open_end=True), _time(record, length)
         if end and self._speechbrain and end.value == start.value:
             end = duration = None
         if end and end.unit == start.unit and end.value <= start.value:
@@ -200,7 +211,7 @@ class TimeColumns:
                 f"it has a {self.start.name} and no end or duration; name its end with --time-columns, "
                 "or use --times seconds to take the rest of the file, or --times ignore to take it all"
             )
-        plain = set(self.names[1:]) <= {"end", "duration"} and not any(
+        plain = {each.name for each in (last, length) if each} <= {"end", "duration"} and not any(
             time and time.unit for time in (end, duration)
         )
         if plain and (stop := end or duration):
