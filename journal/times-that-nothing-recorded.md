@@ -1,5 +1,7 @@
 # What a row's times did, where no import recorded it
 
+Undone: see [new audio comes with its times](new-audio-comes-with-its-times.md).
+
 **The problem.** A correction must know whether a row's columns cut its clip. Since 0.7.0, a key records that for `--time-columns` and `--whole-recordings`. Two cases have no record, and each gave a wrong answer.
 
 ## A line with a new path and no start
