@@ -87,3 +87,7 @@ class Lab:
 
     def complaints(self):
         return "\n".join(map(str, self.report.problems))
+
+    def notes(self):
+        """Without that on clips of unknown length, since many tests give a few letters for audio."""
+        return [note for note in self.report.notes if "no known length" not in note]

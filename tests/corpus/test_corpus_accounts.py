@@ -26,7 +26,7 @@ def test_audio_that_no_row_names_is_an_error(lab, name, data):
     assert lab.report.done == lab.report.total == 2
     for options in {"skip": [os.path.basename(name)]}, {"path": "t.csv"}:
         lab.load({}, **options)
-        assert (lab.report.left_out, lab.report.notes) == (0, [])
+        assert (lab.report.left_out, lab.notes()) == (0, [])
 
 
 def test_other_files_are_named(lab):
@@ -48,7 +48,7 @@ def test_a_file_is_known_however_its_path_is_written(lab):
     (lab.folder / "alias.wav").symlink_to("clips/d.wav")
     paths = ["./clips//a.wav", f"{lab.folder}/clips/../clips/b.wav", "link/c.wav", "alias.wav"]
     assert len(lab.load({"t.jsonl": jsonl(*({"audio": path} for path in paths))})) == 4
-    assert (lab.report.left_out, lab.report.notes) == (0, [])
+    assert (lab.report.left_out, lab.notes()) == (0, [])
 
 
 @pytest.mark.parametrize(
@@ -125,7 +125,7 @@ def test_clips_that_no_list_holds_out_are_for_training(lab, top):
 )
 def test_the_case_of_a_name_does_not_matter(lab, files):
     [row] = lab.load(files).values()
-    assert (row["payload"], row["text"], lab.report.left_out, lab.report.notes) == (b"1", "hi", 0, [])
+    assert (row["payload"], row["text"], lab.report.left_out, lab.notes()) == (b"1", "hi", 0, [])
 
 
 @pytest.mark.parametrize("layout", ["c{n}|{who}|{said}", "c{n}|{said}|{who}", "c{n}.wav|{who}|{said}"])

@@ -60,8 +60,13 @@ def test_a_cut_corrects_only_what_it_gives(lab, audio, whole):
 
 @pytest.mark.parametrize("audio", [False, True])
 def test_a_recording_keeps_its_words_and_only_its_audio_moves_its_place(lab, audio):
-    lab.load({"t.csv": "id,path,start,end,text\na,r.wav,0.25,0.5,hi\n", "r.wav": wav(0, 1)})
-    row = lab.load({"r.jsonl": jsonl(RECORDING)}, "r.jsonl", format="lhotse", audio=audio, replace=True)["a"]
+    before = lab.load(
+        {"t.csv": "id,path,start,end,text\na,r.wav,0.25,0.5,hi\n", "r.wav": wav(0, 1)}, into="ends"
+    )
+    files = {"r.jsonl": jsonl(RECORDING)}  # Lhotse has no `end` to give.
+    assert lab.load(files, "r.jsonl", "ends", format="lhotse", audio=audio, replace=True) == before
+    lab.load({"t.csv": "id,path,start,duration,text\na,r.wav,0.25,0.25,hi\n"}, "t.csv")
+    row = lab.load(files, "r.jsonl", format="lhotse", audio=audio, replace=True)["a"]
     assert (row["text"], row["start"], lab.report.left_out) == ("hi", 0 if audio else 0.25, not audio)
 
 

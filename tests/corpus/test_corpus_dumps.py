@@ -165,7 +165,10 @@ def test_a_named_format_gives_the_audio_as_a_first_import_does(lab):
     rows = load(lab, "table parts")
     with pytest.raises(InvalidInput, match=r"would not be cut by its 'end'.*--format jsonl"):
         correct(lab, dump(rows, TIMES))
-    after = correct(lab, dump(rows, TIMES), format="jsonl")
+    assert (
+        correct(lab, dump(rows, TIMES), format="jsonl") == rows and "lacks 'end', 'start'" in lab.complaints()
+    )
+    after = correct(lab, [line | {"start": None, "end": None} for line in dump(rows, TIMES)], format="jsonl")
     assert {(row["payload"], row["import/duration"]) for row in after.values()} == {(AUDIO["r.wav"], 2)}
 
 
@@ -242,7 +245,7 @@ def test_a_nemo_manifest_with_ids_can_be_run_again(lab, sample, replace):
 
 def test_an_id_of_the_branch_with_another_path_has_two_readings(lab):
     rows = load(lab, "table")
-    lines = [{"id": "a", "audio_filepath": "call.wav"}]
+    lines = [{"id": "a", "audio_filepath": "call.wav", "duration": None}]
     with pytest.raises(InvalidInput, match=r"--id-column id .* --type id=skip"):
         correct(lab, lines)
     assert lab.rows() == rows

@@ -26,7 +26,7 @@ def said(rows):
 def test_a_clip_gets_the_text_of_its_name(lab, clip, text):
     files = {name.format(s=s): s for s in ("ann", "bob") for name in (clip, text)}
     assert said(lab.load(files | {clip.format(s="cy"): "cy"})) == {"ann": "ann", "bob": "bob", "cy": None}
-    assert (lab.report.left_out, lab.report.notes) == (0, [])
+    assert (lab.report.left_out, lab.notes()) == (0, [])
 
 
 @pytest.mark.parametrize(
@@ -66,7 +66,7 @@ PLACES = {
 @pytest.mark.parametrize("table", TABLES)
 def test_a_row_gets_the_clip_of_its_name(lab, table, place, folder):
     assert said(lab.load({folder + table: TABLES[table]} | PLACES[place])) == {"one": "one", "two": "two"}
-    assert (lab.report.left_out, lab.report.notes) == (0, [])
+    assert (lab.report.left_out, lab.notes()) == (0, [])
 
 
 def test_a_table_that_is_named_alone_finds_clips_unless_chance_could_explain_them(lab):

@@ -108,7 +108,7 @@ def test_fairseq_pairs_its_labels_by_line(lab):
 
 def test_fairseq_names_bytes_of_a_zip(lab):
     rows = lab.load({"t.tsv": "id\taudio\tn_frames\ttgt_text\nu\tall.zip:2:3\t9\thi\n", "all.zip": "PKabcd"})
-    assert (rows["u"]["payload"], lab.report.notes) == (b"abc", [])
+    assert (rows["u"]["payload"], lab.notes()) == (b"abc", [])
 
 
 @pytest.mark.parametrize("column", ["audio", "speech"])
