@@ -176,9 +176,11 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cells-read-back](cells-read-back.md) | Inferred cells are read back, Series have one rule, and `enrich` has `types`. | Stands |
 | [lightning](lightning.md) | A callback follows Lightning's trainer. | In part: a resume now needs proof. |
 | [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | Stands |
-| [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands |
+| [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands, and a source must now show one |
+| [text-in-the-place-of-audio](text-in-the-place-of-audio.md) | A pointer or an error page is reported, and other clips of unknown length are named. | Stands |
 | [one-clock-for-audio](one-clock-for-audio.md) | Lengths and parts go by decoding from the start. | Stands |
-| [times-that-nothing-recorded](times-that-nothing-recorded.md) | Where no key says that a row's times cut its clip, its file and its numbers do. | Stands |
+| [times-that-nothing-recorded](times-that-nothing-recorded.md) | Where no key says that a row's times cut its clip, its file and its numbers do. | Replaced by new-audio-comes-with-its-times |
+| [new-audio-comes-with-its-times](new-audio-comes-with-its-times.md) | A line that changes a row's audio gives all its times, or is reported. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 | [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
 | [links](links.md) | Clients fetch linked audio, and absorbed bytes are rows of a hidden branch. | Stands |

@@ -4,7 +4,6 @@ import itertools
 import os
 import random
 import tarfile
-import time
 from io import BytesIO
 
 import pyarrow as pa
@@ -255,7 +254,6 @@ def test_a_server_must_send_etags(plain, bucket, case, silent):
 def test_any_change_of_a_files_ctime_stops_the_import(lab, case, file, how):
     def change(_):
         while path.stat().st_ctime_ns == first.st_ctime_ns:  # The kernel's clock moves in ticks.
-            time.sleep(0.001)
             if how == "cp -p":
                 with path.open("r+b") as opened:
                     opened.write(swapped(file, CASES[case][file]))
