@@ -12,7 +12,7 @@ from hedgerow.cluster import local
 OVERTAKEN = """
 import sys
 
-if sys.orig_argv[-1] == "front":
+if sys.orig_argv[-1] == "template":
     from hedgerow.cluster.journal.homes import ClusterCommitter
     from hedgerow.engine.operations import allowance
 
@@ -52,7 +52,7 @@ def test_an_overtaken_operation_lands_once_through_any_node(cluster):
 IN_A_RING = """
 import sys
 
-if sys.orig_argv[-1] == "front":
+if sys.orig_argv[-1] == "template":
     from hedgerow.cluster.front import admission, deputy
     from hedgerow.cluster.journal.homes import ClusterCommitter
     from hedgerow.engine.operations import allowance
@@ -88,7 +88,7 @@ def test_fronts_that_disagree_on_the_leader_do_not_wait_for_each_other(cluster, 
 LEADERS_FRONT_FAILS = """
 import sys
 
-if sys.orig_argv[-1] == "front":
+if sys.orig_argv[-1] == "template":
     from hedgerow.cluster.journal.homes import ClusterCommitter
     from hedgerow.engine.operations import allowance
     from hedgerow.errors import Unavailable

@@ -32,7 +32,7 @@ def after(owner, step):
     original = getattr(owner, step)
     setattr(owner, step, lambda *args: (original(*args), trap(step))[0])
 
-if sys.orig_argv[-1] == "journal":
+if sys.orig_argv[-1] == "template":
     from hedgerow.cluster.node.folder import Folder
     from hedgerow.cluster.journal.consensus.files import Files
 

@@ -53,7 +53,7 @@ def test_nodes_restart_whatever_their_folders_hold(folder):
     assert branches(cluster, node) == ["main"]
 
     groups = [node["pid"] for node in described(folder)["nodes"]]
-    assert [len(group_members(group)) for group in groups] == [7, 7, 7]
+    assert [len(group_members(group)) for group in groups] == [8, 8, 8]
     run("down", folder)
     assert not any(map(group_members, groups))
     assert "node2, node3" in run("start", folder, "node1")

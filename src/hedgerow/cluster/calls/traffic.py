@@ -6,7 +6,7 @@ from contextvars import ContextVar
 from pathlib import Path
 from typing import NamedTuple
 
-from hedgerow.util.memory_files import mapped, memory_file
+from hedgerow.util.memory_files import OwnTable
 
 _NAME = "hedgerow-traffic"
 _MOST_UNSUMMED = 256
@@ -26,8 +26,11 @@ class Traffic(NamedTuple):
 SENDS, MESSAGES, CALLS, BYTES = range(len(Traffic._fields))
 
 
-counts = mapped(memory_file(_NAME, 8 * len(Traffic._fields))).cast("Q")
+_table = OwnTable(_NAME, 8 * len(Traffic._fields))
+counts = _table.view.cast("Q")
 """In a file, so that a supervisor can read them from a process that is too busy to ask."""
+count_apart = _table.renew
+"""A forked process calls this, or it would add to its parent's counts."""
 
 
 def traffic_of(pid: int) -> Traffic:

@@ -6,16 +6,55 @@ import ctypes
 import logging
 import os
 import signal
+import socket
 from asyncio.subprocess import DEVNULL, Process
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
+from subprocess import Popen
 from time import monotonic
+from typing import NoReturn
+from weakref import WeakSet
+
+import msgspec
+
+from hedgerow.api.release import RELEASE
+from hedgerow.cluster.node.forking import GO, MOST_BYTES, TEMPLATE, Born, Order
 
 GRACE_S = 2.0
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MAX_BACKOFF_S = 5.0
+_FULL_QUEUE_S = 0.05
 
 logger = logging.getLogger(__name__)
+
+
+class Adopted:
+    """A child that another process forked. Its pid is not used again before it has been reaped here."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._status: int | None = None
+        self._ended = asyncio.Event()
+
+    def reap(self) -> None:
+        if self._status is None and (found := os.waitpid(self._pid, os.WNOHANG))[0]:
+            self._status = os.waitstatus_to_exitcode(found[1])
+            self._ended.set()
+
+    async def wait(self) -> int:
+        await self._ended.wait()
+        assert self._status is not None
+        return self._status
+
+    def terminate(self) -> None:
+        self._signal(signal.SIGTERM)
+
+    def kill(self) -> None:
+        self._signal(signal.SIGKILL)
+
+    def _signal(self, number: int) -> None:
+        if self._status is None:
+            os.kill(self._pid, number)
 
 
 def dying_with_parent(parent: int) -> Callable[[], None]:
@@ -36,7 +75,7 @@ async def spawn(command: Sequence[str], environment: Mapping[str, str], stderr: 
     )
 
 
-async def end(process: Process, grace_s: float = 0) -> None:
+async def end(process: Process | Adopted, grace_s: float = 0) -> None:
     """Return once the process is gone. It has `grace_s` to leave by itself."""
     with contextlib.suppress(ProcessLookupError):
         if grace_s:
@@ -51,6 +90,8 @@ async def end(process: Process, grace_s: float = 0) -> None:
 _TUNING = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
+    # Arrow starts a thread for an allocator that it does not use, and the template must have none when it forks.
+    "JE_ARROW_MALLOC_CONF": "background_thread:false",
     # glibc would otherwise map, fault in and unmap each buffer of a megabyte.
     "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
@@ -60,24 +101,91 @@ _TUNING = {
 }
 
 
-async def keep_running(
-    role: str, command: Sequence[str], restarts: Counter[str], variables: Mapping[str, str] = {}
-) -> None:
-    """Run a worker until cancelled, and start it again whenever it exits."""
-    environment = {**_TUNING, **os.environ, **variables}
-    backoff_s = 0.0
-    while True:
-        started = monotonic()
-        try:
-            process = await spawn(command, environment)
-        except OSError as error:
-            logger.error("cannot start the %s worker: %s", role, error)
-        else:
+class Workers:
+    """Runs a node's roles, each forked from one template process. `forking` says how."""
+
+    def __init__(self, command: Sequence[str]) -> None:
+        self.restarts: Counter[str] = Counter()
+        self.waiting_for: str | None = None
+        self._command = [*command, TEMPLATE]
+        self._template: tuple[Popen[bytes], socket.socket] | None = None
+        self._starting = asyncio.Lock()
+        self._adopted: WeakSet[Adopted] = WeakSet()
+
+    async def keep_running(self, role: str, variables: Mapping[str, str]) -> NoReturn:
+        """Run a worker until cancelled, and start it again whenever it exits."""
+        backoff_s = 0.0
+        while True:
+            started = monotonic()
             try:
-                logger.warning("the %s worker exited with status %d", role, await process.wait())
-            finally:
-                await end(process, GRACE_S)
-        restarts[role] += 1
-        crash_loop = monotonic() - started < 2 * _MAX_BACKOFF_S
-        backoff_s = min(2 * backoff_s + 0.1, _MAX_BACKOFF_S) if crash_loop else 0.0
-        await asyncio.sleep(backoff_s)
+                process = await self._fork(Order(role, dict(variables)))
+            except OSError as error:
+                logger.error("cannot start the %s worker: %s", role, error)
+            else:
+                try:
+                    logger.warning("the %s worker exited with status %d", role, await process.wait())
+                finally:
+                    await end(process, GRACE_S)
+            self.restarts[role] += 1
+            crash_loop = monotonic() - started < 2 * _MAX_BACKOFF_S
+            backoff_s = min(2 * backoff_s + 0.1, _MAX_BACKOFF_S) if crash_loop else 0.0
+            await asyncio.sleep(backoff_s)
+
+    async def close(self) -> None:
+        if template := self._template:
+            self._template = None
+            template[1].close()
+            template[0].kill()
+            await asyncio.to_thread(template[0].wait)
+
+    async def _fork(self, order: Order) -> Adopted:
+        line, other_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with line:
+            with other_end:
+                await self._send(order, other_end)
+            line.setblocking(False)
+            if not (said := await asyncio.get_running_loop().sock_recv(line, MOST_BYTES)):
+                raise OSError("the template process ended, or could not fork")
+            born = msgspec.json.decode(said, type=Born)
+            self._adopted.add(process := Adopted(born.pid))
+            process.reap()
+            if born.release == RELEASE:
+                self.waiting_for = None
+                with contextlib.suppress(OSError):  # It has been killed already.
+                    line.send(GO)
+                return process
+        await end(process)
+        await self.close()
+        self.waiting_for = f"a restart, since it runs hedgerow {RELEASE}, and {born.release} is installed"
+        raise OSError(f"this node needs {self.waiting_for}")
+
+    async def _send(self, order: Order, line: socket.socket) -> None:
+        """Orders queue while the template imports."""
+        async with self._starting:
+            if not self._template or self._template[0].poll() is not None:
+                await self.close()
+                self._template = self._start_template()
+            orders = self._template[1]
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    socket.send_fds(orders, [msgspec.json.encode(order)], [line.fileno()])
+                    return
+                await asyncio.sleep(_FULL_QUEUE_S)
+
+    def _start_template(self) -> tuple[Popen[bytes], socket.socket]:
+        if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
+            raise OSError(ctypes.get_errno(), "this process may not adopt its workers")
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
+        orders, other_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with other_end, contextlib.ExitStack() as unless_started:
+            unless_started.enter_context(orders).setblocking(False)
+            environment, dying = {**_TUNING, **os.environ}, dying_with_parent(os.getpid())
+            process = Popen(self._command, env=environment, stdin=other_end, preexec_fn=dying)
+            unless_started.pop_all()
+        return process, orders
+
+    def _reap(self) -> None:
+        if self._template:
+            self._template[0].poll()
+        for process in self._adopted:
+            process.reap()

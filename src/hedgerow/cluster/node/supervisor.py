@@ -6,7 +6,6 @@ import logging
 import os
 import signal
 import sys
-from collections import Counter
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from functools import partial
 from itertools import repeat
@@ -23,7 +22,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.node import admission, migration
 from hedgerow.cluster.node.anchor import Anchor
-from hedgerow.cluster.node.children import keep_running
+from hedgerow.cluster.node.children import Workers
 from hedgerow.cluster.node.disk_watch import DiskWatch
 from hedgerow.cluster.node.folder import Folder, marked_id
 from hedgerow.cluster.node.folder_lock import FolderLock
@@ -93,7 +92,7 @@ class _Supervisor:
         self._cluster = cluster
         self._me = me
         self._supervisors = supervisors
-        self._worker = worker
+        self._workers = Workers(worker)
         self._peers, _ = connect(cluster, me)
         self._live = self._peers.live
         self._copies = MapCopies(cluster, self._live, supervisors)
@@ -103,7 +102,6 @@ class _Supervisor:
         self._disk = DiskWatch(self._live, Secrets(cluster.secrets).client_context())
         self._shared = look_environment() | cluster_environment(cluster, me) | self._copies.environment
         self._roles_of: Callable[[Node], Sequence[str]] = worker_roles
-        self._restarts: Counter[str] = Counter()
         self._file = cluster.digest()
         self._ended = asyncio.Event()
         self._was_member = journal.folder_of(me).exists()
@@ -140,6 +138,7 @@ class _Supervisor:
             self._anchor = Anchor(lock.path, Path(cluster.secrets))
             self._shared |= self._anchor.environment
             stack.enter_context(self._disk)
+            stack.push_async_callback(self._workers.close)
             logger.info("started")
             unlisting = self._live.run_with(self._retired, lambda ids: asyncio.to_thread(unlist, ids))
             anchoring = self._anchor.keep(self._live, self._supervisors)
@@ -197,7 +196,7 @@ class _Supervisor:
                 group.create_task(self._keep_running(role, each))
 
     async def _keep_running(self, role: str, variables: Mapping[str, str]) -> None:
-        await keep_running(role, [*self._worker, role], self._restarts, {**self._shared, **variables})
+        await self._workers.keep_running(role, {**self._shared, **variables})
 
     async def _run_member(self) -> None:
         if self._founding:
@@ -266,7 +265,7 @@ class _Supervisor:
 
     async def _status(self) -> Status:
         status = Status(
-            self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts), NODE_PROTOCOL
+            self._me.name, os.getpid(), self._folder.has_joined(), dict(self._workers.restarts), NODE_PROTOCOL
         )
         status.waiting_for, status.disk_seconds = self._waiting_for(), self._disk.longest_seconds
         status.file, status.serial = self._file, self._me.serial
@@ -294,7 +293,7 @@ class _Supervisor:
             if self._live.map.version:
                 return f"`hedgerow cluster add`, since the cluster has no machine {self._me.id}"
             return "one of the other nodes in its cluster file, to learn the cluster's map"
-        parts = self._disk, self._founding
+        parts = self._disk, self._workers, self._founding
         return next((part.waiting_for for part in parts if part and part.waiting_for), None)
 
     async def _log_waits(self) -> NoReturn:

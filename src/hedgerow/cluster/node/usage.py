@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from hedgerow.cluster.calls.traffic import traffic_of
+from hedgerow.cluster.node.forking import TEMPLATE
 from hedgerow.cluster.node.protocol import Usage
 from hedgerow.util.tcp import TcpMeter
 
@@ -28,9 +29,11 @@ def measure(data: Path, roles: Sequence[str]) -> Usage:
         with suppress(psutil.Error):
             command, times = child.cmdline(), child.cpu_times()
             role = command[-1] if "hedgerow.cluster.worker" in command else child.name()
+            is_template = role == TEMPLATE  # Its memory is counted in the workers that share it.
             lacking[role] -= child.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-            cpu_by_role[role] += times.user + times.system + times.children_user + times.children_system
-            rss_bytes += _private_bytes(child)
+            seconds = times.user + times.system + times.children_user + times.children_system
+            cpu_by_role["supervisor" if is_template else role] += seconds
+            rss_bytes += 0 if is_template else _private_bytes(child)
             written_bytes += child.io_counters().write_bytes
     disk = psutil.disk_usage(str(data))
     sent = _sent([process.pid for process in (me, *children)])

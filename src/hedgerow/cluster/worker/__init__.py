@@ -1,1 +1,1 @@
-"""One process of a node: `python -m hedgerow.cluster.worker CLUSTER_FILE NAME ROLE`."""
+"""A node's workers, and the template from which they are forked: `python -m hedgerow.cluster.worker FILE NAME ROLE`."""

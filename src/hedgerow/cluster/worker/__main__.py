@@ -1,5 +1,6 @@
 """Sets up the interpreter, which must come before the imports that fill it. See `journal/what-a-cycle-executes.md`."""
 
+import gc
 import sys
 from importlib.abc import MetaPathFinder
 
@@ -17,6 +18,11 @@ class _NoPandas(MetaPathFinder):
 if __name__ == "__main__":
     _arenas.use_huge_pages()
     sys.meta_path.insert(0, _NoPandas())
+    gc.disable()
+    from hedgerow.cluster.worker import template
+
+    template.fork_workers()
+    gc.enable()
     from hedgerow.cluster.worker.roles import run
 
     run(*sys.argv[1:])

@@ -14,6 +14,7 @@ import uvloop
 
 from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import serve
+from hedgerow.cluster.calls.traffic import count_apart
 from hedgerow.cluster.front.clock import Clock, clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
@@ -292,4 +293,5 @@ def _start_again(reason: str) -> None:
 
 def run(cluster_file: str, name: str, role: str) -> None:
     log_as_json(name, role)
+    count_apart()
     uvloop.run(_main(cluster_file, name, role))
