@@ -180,7 +180,7 @@ class Workers:
         with other_end, contextlib.ExitStack() as unless_started:
             unless_started.enter_context(orders).setblocking(False)
             environment, dying = {**_TUNING, **os.environ}, dying_with_parent(os.getpid())
-            process = Popen(self._command, env=environment, stdin=other_end, preexec_fn=dying)
+            process = Popen(self._command, env=environment, stdin=other_end.fileno(), preexec_fn=dying)
             unless_started.pop_all()
         return process, orders
 
