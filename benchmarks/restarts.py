@@ -28,7 +28,9 @@ STALL_SECONDS = 0.5
 
 
 def cluster(*words: object) -> None:
-    subprocess.run([sys.executable, "-m", "hedgerow", "cluster", *map(str, words)], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        [sys.executable, "-m", "hedgerow", "cluster", *map(str, words)], check=True, stdout=subprocess.DEVNULL
+    )
 
 
 def described(folder: Path) -> dict:
@@ -104,7 +106,9 @@ def restart_in_turn(folder: Path, store: hedgerow.Store, rounds: int) -> None:
                 while time.time() - begun[-1] > STALL_SECONDS:
                     time.sleep(0.1)
                 time.sleep(1)
-                print(f"it took {took:.1f} s, and enrich stalled for {stalls([it for it in begun if it > began - 1])}")
+                print(
+                    f"it took {took:.1f} s, and enrich stalled for {stalls([it for it in begun if it > began - 1])}"
+                )
         finally:
             hurry.set()
     print(f"computed again: {sum(job.result().computed for job in jobs) - rows} rows")
