@@ -72,12 +72,165 @@ def test_so_does_a_copied_withdrawal(stores):
         laptop.merge("v2", "job")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="that merge kept no time of the rerun")
 def test_and_with_a_rerun_that_was_merged_as_unchanged(rerun):
     lab, laptop = rerun
     lab.merge("job", "main")
     send(laptop, "back", lab)
-    with pytest.raises(hedgerow.Conflict):
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        lab.merge("back", "main")
+
+
+ROWS = {"id": ["a", "b"]}
+VALUE = {"id": ["a"], "k": [1]}
+
+
+def fork(lab, source="main"):
+    return lab.create_branch(f"job{len(lab.refs())}", source)
+
+
+def rerun_import(lab, _):
+    (job := fork(lab, None)).import_rows(ROWS)
+    lab.merge(job.name, "main")
+
+
+def rerun_attach(lab, _):
+    (job := fork(lab, "bare")).attach("p", VALUE)
+    lab.merge(job.name, "main")
+
+
+def rerun_both(lab, _):
+    """Its value is stored for another address of the row."""
+    (job := fork(lab, None)).import_rows(ROWS)
+    job.attach("p", VALUE)
+    lab.merge(job.name, "main")
+
+
+def rerun_then_correct(lab, main):
+    rerun_attach(lab, main)
+    main.import_rows({"id": ["a"], "lang": ["cy"]}, replace=True)
+
+
+def rerun_beside_a_new_value(lab, _):
+    (job := fork(lab, "bare")).attach("p", {"id": ["a", "b"], "k": [1, 2]})
+    lab.merge(job.name, "main")
+
+
+def rerun_unmerged(lab, _):
+    (job := fork(lab, None)).import_rows(ROWS)
+    job.attach("p", VALUE)
+
+
+def replace(_, main):
+    main.attach("p", {"id": ["a"], "k": [2]}, replace=True)
+
+
+def retry(_, main):
+    main.import_rows({"id": ["a", "c", "d"]})
+    main.attach("p", {"id": ["a", "c", "d"], "k": [1, 1, 1]})
+
+
+UNDOS = {
+    "remove": lambda branch: branch.remove(["a"]),
+    "detach": lambda branch: branch.detach("p", ids=["a"]),
+}
+
+
+def cell(store, ref, undo):
+    rows = {row["id"]: row.get("p/k") for row in store.snapshot(ref).scan().read_all().to_pylist()}
+    return "a" in rows if undo == "remove" else rows["a"]
+
+
+def undo_elsewhere(stores, undo, before=None, after=None, where=None):
+    """The lab works before or after its pin, and the laptop's undo comes back as the branch "undone"."""
+    lab, laptop = stores
+    lab.pin("main", "bare")
+    (main := lab.branch("main")).attach("p", VALUE)
+    if before:
+        before(lab, main)
+    lab.pin("main", "v1", where=where)
+    lab.copy("v1", laptop)
+    UNDOS[undo](laptop.create_branch("main", "v1"))
+    if after:
+        after(lab, main)
+    send(laptop, "back", lab)
+    lab.create_branch("undone", "back")
+    return lab
+
+
+@pytest.mark.parametrize("keeps", [False, True])
+@pytest.mark.parametrize(("source", "into"), [("undone", "main"), ("main", "undone")])
+@pytest.mark.parametrize(
+    ("undo", "work"),
+    [
+        ("remove", rerun_import),
+        ("detach", rerun_attach),
+        ("detach", rerun_both),
+        ("detach", rerun_then_correct),
+        ("detach", rerun_beside_a_new_value),
+        ("detach", replace),
+    ],
+)
+def test_a_copied_removal_conflicts_with_every_write_that_it_lacks(stores, undo, work, source, into, keeps):
+    lab = undo_elsewhere(stores, undo, after=work)
+    kept = "main" if keeps else "undone"
+    wanted = cell(lab, kept, undo)
+    with pytest.raises(hedgerow.Conflict, match="removed in another store") as refusal:
+        lab.merge(source, into)
+    assert (refusal.value.total, refusal.value.cells["id"].to_pylist()) == (1, ["a"])
+    lab.merge(source, into, prefer="into" if kept == into else "source")
+    lab.merge(into, source)
+    assert cell(lab, source, undo) == cell(lab, into, undo) == wanted
+
+
+@pytest.mark.parametrize(("source", "into"), [("undone", "main"), ("main", "undone")])
+@pytest.mark.parametrize("undo", UNDOS)
+@pytest.mark.parametrize(
+    "how",
+    [
+        {"before": rerun_both},
+        {"before": rerun_both, "where": "id == 'a'"},
+        {"after": retry},
+        {"after": rerun_unmerged},
+    ],
+    ids=["a rerun that it has", "by a subset", "a retry", "work on another branch"],
+)
+def test_and_with_no_other(stores, undo, how, source, into):
+    lab = undo_elsewhere(stores, undo, **how)
+    lab.merge(source, into)
+    assert not cell(lab, into, undo)
+
+
+def test_a_subset_forgets_no_rerun_that_a_copy_lacks(stores):
+    lab = undo_elsewhere(stores, "detach", after=rerun_attach)
+    lab.pin("main", "part", where="id == 'a'")
+    lab.create_branch("work", "part")
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        lab.merge("back", "work")
+
+
+def test_a_copied_removal_conflicts_with_an_import_from_before_the_first_copy(stores):
+    lab, laptop = stores
+    laptop.create_branch("work").import_rows({"id": ["a"]})
+    send(lab, "v1", laptop)
+    lab.branch("main").remove(["a"])
+    send(lab, "v2", laptop)
+    laptop.merge("v1", "work")
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        laptop.merge("v2", "work")
+
+
+def test_and_with_a_revert_that_brought_a_value_back(stores):
+    lab, laptop = stores
+    (main := lab.branch("main")).attach("p", VALUE)
+    send(lab, "v1", laptop)
+    (work := laptop.create_branch("main", "v1")).detach("p")
+    replaced = main.attach("p", {"id": ["a"], "k": [2]}, replace=True)
+    send(lab, "v2", laptop)
+    lab.revert(replaced.id, "main")
+    laptop.merge("v2", "main", prefer="source")
+    work.detach("p")
+    send(laptop, "back", lab)
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
         lab.merge("back", "main")
 
 

@@ -222,6 +222,18 @@ async def names_at(segments: Segments, key: str, stored: I64) -> pa.Array:
     return layouts.scattered(parts, len(stored))
 
 
+async def store_cells(segments: Segments, key: str, side: Revisions) -> Mask:
+    """Whether each, or a revision that it was made from, stores a cell. No other can have a copied removal."""
+    found, stored = np.zeros(len(side.stored), bool), side.origins() * ~side.is_first
+    while len(at := np.flatnonzero(stored)):
+        link, cell = (
+            await segments.take(stored[at], {key + LINK: pa.int64(), key + CELL: pa.binary()})
+        ).values()
+        found[at], links = cell.is_valid().to_numpy(zero_copy_only=False), link.fill_null(0).to_numpy()
+        stored[at] = linked(links) * (~found[at] & ((links < 0) | (links >= _AFTER_REMOVALS)))
+    return found
+
+
 async def follow(engine: Engine, key: str, side: Revisions) -> list[Link]:
     """Follow the links back to their start. Each is a step from there."""
     types = {key + LINK: pa.int64()} | {key + end: pa.binary() for end in (CELL, NAMES, REMOVALS, PAST)}

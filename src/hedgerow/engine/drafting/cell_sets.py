@@ -1,6 +1,6 @@
 """Some cells, of rows or of one key, that can be looked up in any version. `at` is always indexes into them."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -10,12 +10,15 @@ from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import ROW
-from hedgerow.engine.drafting.revivals import Question, ask_steps
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.rules import rulings, timings
+from hedgerow.engine.rules import rulings, stored_cells, timings
+from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Namer
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.format.claims import I64, Claims, Mask
 from hedgerow.util.tasks import offload
+
+_NO_CELL = stored_cells.encode(EMPTY)
+Question: TypeAlias = Callable[[Cell, Cell, Namer], int]
 
 
 class Steps(NamedTuple):
@@ -31,6 +34,9 @@ class RowCells(NamedTuple):
     @property
     def column(self) -> str:
         return ROW
+
+    def take(self, at: I64) -> "RowCells":
+        return self._replace(claims=self.claims.take(at))
 
     async def find(self, version: Version, at: I64) -> I64:
         return (await self.look_up(version, at)).rows
@@ -70,6 +76,9 @@ class ValueCells(NamedTuple):
     def column(self) -> str:
         return key_column(self.producer, self.key)
 
+    def take(self, at: I64) -> "ValueCells":
+        return self._replace(rows=self.rows[at])
+
     async def find(self, version: Version, at: I64) -> I64:
         stored = await self.revisions(version, at)
         return stored * await self.engine.segments.have_values(stored)
@@ -101,6 +110,18 @@ class ValueCells(NamedTuple):
 
 
 Cells: TypeAlias = RowCells | ValueCells
+
+
+async def ask_steps(
+    question: Question, one: list[Step], other: list[Step], count: int, at: I64 | None = None
+) -> I64:
+    """The answers for `count` pairs of cells, or for those at some indexes."""
+
+    def work(mine: Cell, theirs: Cell, name: Namer) -> tuple[int, bytes]:
+        return question(mine, theirs, name), _NO_CELL
+
+    at = np.arange(count) if at is None else at
+    return (await offload(len(at) * rulings.WORK_BYTES, rulings.for_each, work, one, other, at, count))[0]
 
 
 async def answers(cells: Cells, question: Question, one: Version, other: Version, at: I64) -> I64:

@@ -100,6 +100,8 @@ class Conflicts:
             "or a revert of its removal, brings it back",
             "revives": "was withdrawn on one side, and the other has a row for it; `prefer` keeps that side's state",
             "late": "was removed on one side, and written on the other since; `prefer` keeps that side's state",
+            "copied": "was removed in another store, which had not seen a write of it on the other side; "
+            "`prefer` keeps that side's state",
             "returns": "would get back what both sides keep out; `prefer` keeps that side's state",
             "vanishes": "would go though both sides have it, since each has superseded or removed the other's; "
             "`prefer` keeps that side's",

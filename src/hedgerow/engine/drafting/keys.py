@@ -5,6 +5,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from itertools import compress
 from typing import NamedTuple, TypeVar
 
@@ -18,7 +19,8 @@ from hedgerow.engine.cells import dating, namesakes, old_twins, reruns, value_re
 from hedgerow.engine.cells.earlier_values import Cells, Side
 from hedgerow.engine.cells.value_revisions import LINK, WHOLE, Revisions
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import overruling, patches, suppressed
+from hedgerow.engine.drafting import copied_removals, overruling, patches, suppressed
+from hedgerow.engine.drafting.cell_sets import ValueCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.patches import Patch
@@ -57,6 +59,8 @@ class Source(NamedTuple):
     version: Version
     in_place: Mask
     """The rows for which the segment where it is stored could be held."""
+    brings_reruns: bool = False
+    """Whether the revisions are known to the target, and only equal reruns of them are not."""
 
 
 class Offer(NamedTuple):
@@ -265,6 +269,8 @@ class _Join:
         """Settle the cells for which the ruling is known without their pasts. Returns the others."""
         ours, theirs, policy = self.ours, self.theirs, self.policy
         left = self.is_offered
+        if self.offer.source and self.offer.source.brings_reruns:
+            return left
         if self.offer.source:
             return await self._take_short_cuts_of_merge(self.offer.source)
         if policy == "undo" and self.draft.is_copied:  # A bare link could not say so.
@@ -324,6 +330,10 @@ class _Join:
         is_theirs = left & (is_known | (ours.stored == 0))
         if draft.is_protected:
             is_theirs &= np.where(is_known, ours.present & ~self.equal, theirs.is_first)
+        # A copied removal may lack a rerun of ours, which no cell lists.
+        if len(at := np.flatnonzero(is_theirs & ours.present & ~self.equal & ~theirs.follows_plain)):
+            segments = draft.engine.segments
+            is_theirs[at] = ~await value_revisions.store_cells(segments, self.key, theirs.take(at))
         self._take(is_theirs, theirs.links_of_copies())
         self.is_theirs |= is_theirs
         are_rivals = left & ~is_theirs & are_first & ~self.equal & (self.policy == "merge")
@@ -357,15 +367,17 @@ class _Join:
         """The short cuts leave a fill only the values that are stale or absent."""
         sides = await self._steps(at)
         policy: Policy = "replace" if self.policy == "fill" else self.policy
-        args = (
-            *sides,
-            policy,
-            np.zeros(len(at), bool),
-            not self.is_mended,
-            self.is_untyped,
-            self.draft.is_copied,
+        ruling = partial(
+            rulings.rule,
+            policy=policy,
+            is_merged=np.zeros(len(at), bool),
+            is_linked=not self.is_mended,
+            is_untyped=self.is_untyped,
+            is_copied=self.draft.is_copied,
         )
-        ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
+        rows = self.offer.rows[self.at[at]]
+        cells = ValueCells(self.draft.engine, self.offer.producer, self.key, self.draft.target, rows)
+        ruled = await copied_removals.rule(self.draft, cells, sides, len(at), ruling)
         for why, refused in ruled.refusals.items():
             self._refuse(at[refused], why)
         self.equal[at] &= ruled.keeps_ours
@@ -379,7 +391,7 @@ class _Join:
             self.offer.producer, only_if=(ruled.supersedes & ~self._measures_new_row(at)).any()
         )
         if source := self.offer.source:
-            where = self.offer.producer, self.key, self.offer.rows[self.at[at]]
+            where = self.offer.producer, self.key, rows
             await overruling.check_values(
                 self.draft, source.version, where, sides, self.policy, ~ruled.is_ours
             )

@@ -6,7 +6,7 @@ A merge does not just leave it out: the same merge the other way round keeps it,
 
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
-from typing import NamedTuple, TypeAlias, TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -16,19 +16,16 @@ from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import forgotten, moves
+from hedgerow.engine.drafting.cell_sets import Question, ask_steps
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.rules import merge_rules, rulings, stored_cells
-from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
-from hedgerow.engine.rules.rulings import Step
+from hedgerow.engine.rules import merge_rules, questions, stored_cells
+from hedgerow.engine.rules.merge_rules import Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.format.claims import I64, Claims, Mask
 from hedgerow.format.states import LIVE, SEEN
-from hedgerow.util.tasks import offload
 
 _STANDS, _REMOVED, _REPLACED = range(3)
-_NO_CELL = stored_cells.encode(EMPTY)
-Question: TypeAlias = Callable[[Cell, Cell, Namer], int]
 S = TypeVar("S")
 
 
@@ -182,8 +179,8 @@ async def _fates(
     (whole, source, target), fates = sides, np.zeros(len(is_asked), np.int64)
     if is_asked.any():
         fates[is_asked] = await ask(_fate, whole, source, np.flatnonzero(is_asked))
-    questions: list[tuple[Question, S]] = [(partial(_takes, policy), source), (lacks, whole)]
-    for question, other in questions:
+    asked: list[tuple[Question, S]] = [(partial(_takes, policy), source), (lacks, whole)]
+    for question, other in asked:
         if len(at := np.flatnonzero(fates * ~is_new)):
             fates[at] *= await ask(question, target, other, at)
     return fates
@@ -204,19 +201,9 @@ def _takes(policy: Policy, mine: Cell, other: Cell, name: Namer) -> bool:
     return is_theirs and not are_equal(mine.content, other.content)
 
 
-def lacks(mine: Cell, other: Cell, _: Namer) -> bool:
-    """Whether it has not had all of the other. Two writes of one content may know its type unequally well."""
-    has_puts = all(any(are_equal(name, own) for own in mine.puts) for name in other.puts)
-    return not (has_puts and other.removals.keys() <= mine.removals.keys())
-
-
-async def ask_steps(question: Question, one: list[Step], other: list[Step], count: int) -> I64:
-    def work(mine: Cell, theirs: Cell, name: Namer) -> tuple[int, bytes]:
-        return question(mine, theirs, name), _NO_CELL
-
-    return (
-        await offload(count * rulings.WORK_BYTES, rulings.for_each, work, one, other, np.arange(count), count)
-    )[0]
+def lacks(mine: Cell, other: Cell, name: Namer) -> bool:
+    """Whether it has not had all of the other."""
+    return not (questions.has_puts_of(mine, other, name) and other.removals.keys() <= mine.removals.keys())
 
 
 async def ask_rows(

@@ -16,7 +16,15 @@ from hedgerow.engine.cells import dating, lookup, old_rows, reruns, row_revision
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors, RowRevisions, has_payload
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import column_types, forgotten, overruling, revivals, suppressed, tracing
+from hedgerow.engine.drafting import (
+    column_types,
+    copied_removals,
+    forgotten,
+    overruling,
+    revivals,
+    suppressed,
+    tracing,
+)
 from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import ROW, Draft
@@ -43,7 +51,6 @@ from hedgerow.format.claims import (
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import SEEN
-from hedgerow.util.tasks import offload
 
 _SHOWN_AT_ONCE = 8
 """Rows whose payloads are loaded together for a refusal."""
@@ -275,10 +282,9 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
             at := np.flatnonzero(np.isin(_hashes(offer.claims), _hashes(Claims.of_all(renewed))))
         ):
             sides[side] = [*sides[side], withdrawals.renewing(at)]
-    args = *sides, policy, await _are_merged(draft, offer, policy, here, there)
-    ruled = await offload(
-        len(known) * rulings.WORK_BYTES, partial(rulings.rule, is_copied=draft.is_copied), *args
-    )
+    is_merged = await _are_merged(draft, offer, policy, here, there)
+    ruling = partial(rulings.rule, policy=policy, is_merged=is_merged, is_copied=draft.is_copied)
+    ruled = await copied_removals.rule(draft, RowCells(draft.engine, offer.claims), sides, len(known), ruling)
     for _, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         ruled.takes_theirs[at] |= ruled.keeps_ours[at]
         ruled.keeps_ours[at] = ruled.is_ours[at] = False

@@ -14,8 +14,7 @@ import pyarrow as pa
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import row_revisions, withdrawals
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ask, ask_times
-from hedgerow.engine.drafting.revivals import ask_steps
+from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ask, ask_steps, ask_times
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history.descent import if_kept, writers_of
 from hedgerow.engine.operations.operation import Attempt

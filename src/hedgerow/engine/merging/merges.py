@@ -32,7 +32,7 @@ from hedgerow.engine.drafting.draft import Draft, Source, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.links import meetings
-from hedgerow.engine.merging import bulk, left_out, old_subsets, renewals, spare_bases
+from hedgerow.engine.merging import bulk, hidden_reruns, left_out, old_subsets, renewals, spare_bases
 from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, reverted, union
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.merge_rules import Policy
@@ -221,6 +221,7 @@ class _Planner:
             if in_bulk:
                 segments |= await self._note(await in_bulk.take_values(self._after, bool(self._wholes)))
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
+        await hidden_reruns.check(draft, self._source, difference, self._policy)
         await old_keys.take_back(draft, self._source)
         await spare_bases.take_fresh(draft, self._policy)
         await moves.count(draft)

@@ -18,10 +18,10 @@ union, needs no base, and ends the same in any order:
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A withdrawal | is a removal that `remove` made of a row, or any later removal in its cell. | 2, 3 |
 | A revert of it | puts it in the past. Any other withdrawal of that id stays. | 2, 4 |
-| A copied removal | has the name of its name in the past. It may be older than any write that it does not know. | 3 |
+| A copied removal | has the name of its name in the past. It conflicts with any write that its side lacks. | 3 |
 | A cell is withdrawn | if it has a withdrawal, and no content stands. | 2 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
-| A merge | is refused in the five cases of `_objection`, unless it prefers a side. | 3, 8 |
+| A merge | is refused in the six cases of `_objection`, unless it prefers a side. | 3, 8 |
 | Contents are equal | if one's name begins the other's. A name ends with as much of its type as is known. | 7 |
 
 No rule asks whether the cell shows (law 1), or where it is stored. Format 2 ended a removal by putting it in the past.
@@ -37,7 +37,9 @@ from msgspec import Struct
 Policy: TypeAlias = Literal[
     "attach", "replace", "restore", "fill", "undo", "withdraw", "unwithdraw", "merge", "into", "source"
 ]
-Refusal: TypeAlias = Literal["differs", "removed", "withdrawn", "late", "revives", "returns", "vanishes"]
+Refusal: TypeAlias = Literal[
+    "differs", "removed", "withdrawn", "late", "copied", "revives", "returns", "vanishes"
+]
 Namer: TypeAlias = Callable[..., bytes]
 MERGES = ("merge", "into", "source")
 UNDOS = ("undo", "withdraw", "unwithdraw")
@@ -166,6 +168,8 @@ class Occasion(NamedTuple):
     """Whether it writes values whose type is open, and could be that of those which they replace."""
     is_copied: bool = False
     """Whether it repeats what was undone in another store, at a time that this log cannot tell."""
+    is_late: bool = False
+    """Whether a merge has found that a copied removal meets a write which its side lacks."""
 
 
 def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -243,7 +247,7 @@ def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> C
 
 def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
     both = ours | theirs
-    if not (objection := _objection(ours, theirs, both, now.name)):
+    if not (objection := _objection(ours, theirs, both, now.is_late)):
         return both
     if policy == "merge":
         return objection
@@ -255,7 +259,7 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
     return both
 
 
-def _objection(ours: Cell, theirs: Cell, both: Cell, name: Namer) -> Refusal | None:
+def _objection(ours: Cell, theirs: Cell, both: Cell, is_late: bool) -> Refusal | None:
     if _returning(ours, theirs, both):
         return "returns"
     if len(both.standing) > 1:
@@ -264,11 +268,18 @@ def _objection(ours: Cell, theirs: Cell, both: Cell, name: Namer) -> Refusal | N
         return "revives"
     if ours.content and theirs.content and not both.content:
         return "vanishes"
-    if both.in_force and (
-        _loses_late_work(ours, theirs, both, name) or _loses_late_work(theirs, ours, both, name)
-    ):
+    if both.in_force and (_loses_late_work(ours, theirs, both) or _loses_late_work(theirs, ours, both)):
         return "late"
-    return None
+    return "copied" if is_late else None
+
+
+def meets_copied_removal(side: Cell, other: Cell, both: Cell, name: Namer) -> bool:
+    """Whether a side has content that the other does not show, and lacks a copied removal that would be in force."""
+    if side.content is None or are_equal(side.content, other.content):
+        return False
+    if other.past <= other.puts.keys():  # It has no marks, so no name need be made.
+        return False
+    return any(other.is_copied(each, name) for each in both.in_force if each not in side.removals)
 
 
 def _misses_a_withdrawal(side: Cell, other: Cell) -> bool:
@@ -290,7 +301,7 @@ def _returning(ours: Cell, theirs: Cell, both: Cell) -> list[bytes]:
     ]
 
 
-def _loses_late_work(side: Cell, other: Cell, both: Cell, namer: Namer) -> bool:
+def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
     """Whether an earlier removal takes what a side wrote without knowing of it, and had not left that out before.
 
     A superseded put counts while its content stands: a late write can have the name of one that was since made anew.
@@ -306,17 +317,7 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell, namer: Namer) -> bool:
             }
             if late and not (late <= other.puts.keys() and _late(other, name, removal)):
                 return True
-            written = _late(side, name, Removal(removal.content, 0))
-            if any(_is_unseen(each, side, other, both) for each in written) and both.is_copied(name, namer):
-                return True
     return False
-
-
-def _is_unseen(put: bytes, side: Cell, other: Cell, both: Cell) -> bool:
-    """Whether a side has a live put that the other lacks, or has made a known one again since."""
-    if put not in other.puts:
-        return not both.has_superseded(put)
-    return not side.has_superseded(put) and side.puts[put].time > other.puts[put].time
 
 
 def _late(cell: Cell, name: bytes, removal: Removal) -> list[bytes]:

@@ -22,6 +22,15 @@ def stands_anew(now: Cell, then: Cell, _: Namer) -> bool:
     return bool(now.content) and not any(are_equal(it, known) for it in _standing(now) for known in then.puts)
 
 
+def has_puts_of(one: Cell, other: Cell, _: Namer) -> bool:
+    """Two writes of one content may know its type unequally well."""
+    return all(any(are_equal(name, own) for own in one.puts) for name in other.puts)
+
+
+def times_of_writes(one: Cell, _: Cell, __: Namer) -> list[int]:
+    return sorted(put.time for put in one.puts.values() if put.time)
+
+
 def has_superseded(one: Cell, other: Cell, _: Namer) -> bool:
     return any(map(one.has_superseded, _standing(other)))
 

@@ -13,7 +13,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.engine.rules import merge_rules, shapes, stored_cells
-from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy, Put, Refusal
+from hedgerow.engine.rules.merge_rules import (
+    EMPTY,
+    MERGES,
+    NAME_BYTES,
+    Cell,
+    Namer,
+    Occasion,
+    Policy,
+    Put,
+    Refusal,
+)
 from hedgerow.engine.rules.shapes import Input
 from hedgerow.engine.rules.stored_cells import NOW
 from hedgerow.format.claims import I64, Mask, grouped
@@ -21,7 +31,7 @@ from hedgerow.format.claims import I64, Mask, grouped
 WORK_BYTES = 1 << 13
 """Ruling on a cell that is like no other takes about as long as other work on this many bytes."""
 _REFUSALS: tuple[Refusal, ...] = get_args(Refusal)
-_FACTS = 7
+_FACTS = 8
 Work: TypeAlias = Callable[[Cell, Cell, Namer], tuple[int, bytes]]
 
 
@@ -50,6 +60,8 @@ class Rulings(NamedTuple):
     is_theirs: Mask
     outdone: Mask
     """Whether other content stands in place of theirs."""
+    meets_copy: Mask
+    """Whether a merge must find out if it `is_late`: one side's content meets the other's copied removal."""
 
 
 def are_equal(ones: pa.Array, others: pa.Array) -> Mask:
@@ -70,12 +82,13 @@ def rule(
     is_linked: bool = False,
     is_untyped: bool = False,
     is_copied: bool = False,
+    is_late: Mask | None = None,
 ) -> Rulings:
     """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
     outcomes, encoded = np.zeros(len(is_merged), np.int64), np.empty(len(is_merged), object)
     now = Occasion(NOW, os.urandom(NAME_BYTES), is_untyped=is_untyped, is_copied=is_copied)
-    for merges, at in grouped(is_merged.astype(np.int64)):
-        work = partial(_rule_one, "merge" if merges else policy, now, is_linked)
+    for case, at in grouped(is_merged + 2 * (0 if is_late is None else is_late)):
+        work = partial(_rule_one, "merge" if case & 1 else policy, now._replace(is_late=case > 1), is_linked)
         outcomes[at], encoded[at] = for_each(work, ours, theirs, at, len(is_merged))
     refusals = {_REFUSALS[why - 1]: at for why, at in grouped(outcomes >> _FACTS) if why}
     refusals = dict(sorted(refusals.items(), key=lambda item: item[1][0]))
@@ -134,8 +147,13 @@ def _rule_one(
     policy: Policy, now: Occasion, is_linked: bool, mine: Cell, other: Cell, name: Namer
 ) -> tuple[int, bytes]:
     cell, offered, why = merge_rules.rule(mine, other, policy, now._replace(name=name)), other.content, 0
+    meets_copy = False
     if isinstance(cell, str):
         cell, offered, why = mine, None, _REFUSALS.index(cell) + 1
+    elif policy in MERGES and (mine.removals or other.removals):
+        both = cell if policy == "merge" else mine | other
+        pairs = (mine, other), (other, mine)
+        meets_copy = any(merge_rules.meets_copied_removal(*pair, both, name) for pair in pairs)
     content = cell.content
     keeps_ours = content is not None and merge_rules.are_equal(content, mine.content)
     outcome = (
@@ -146,5 +164,6 @@ def _rule_one(
         | (cell == mine) << 4
         | (cell == other) << 5
         | (None not in (offered, content) and not merge_rules.are_equal(content, offered)) << 6
+        | meets_copy << 7
     )
     return why << _FACTS | outcome, stored_cells.encode(cell, mine if is_linked else EMPTY)
