@@ -17,6 +17,18 @@ def bad(store, n, fork):
     return store.merge(n.job, n.main)
 
 
+@pytest.mark.parametrize(
+    ("source", "into", "counts"), [("job", "main", (1, 0)), ("main", "job", (0, 1))]
+)
+def test_the_revert_of_a_removal_does_not_undo_the_revert_of_the_import(store, n, main, fork, source, into, counts):
+    imported = main.import_rows({"id": ["x"]})
+    removal = fork(n.job).remove(["x"])
+    store.revert(imported.id, n.main)
+    store.revert(removal.id, n.job)
+    merge = store.merge(n[source], n[into])
+    assert (ids(store, merge.id), (merge.suppressed, merge.removed)) == ("abc", counts)
+
+
 def test_a_mistake_is_not_reverted_past_an_equal_removal(store, n, main, fork):
     theirs, mistake = fork(n.consent).remove(["a"]), main.remove(["a", "b"])
     merge = store.merge(n.consent, n.main)
@@ -59,7 +71,7 @@ def test_the_parent_of_a_reverted_fork_still_has_its_withdrawal(
 def test_a_fork_is_not_reverted_past_the_merge_of_its_parent(store, n, fork, bad):
     store.revert(bad.id, fork(n.fix).name)
     store.merge(n.consent, n.main)
-    with pytest.raises(Conflict, match="'a' was withdrawn since"):
+    with pytest.raises(Conflict, match="'a' was withdrawn by a removal that .* by another way"):
         store.revert(bad.id, n.main)
     with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
         store.merge(n.fix, n.main)
@@ -86,6 +98,16 @@ def test_a_job_that_reverts_its_merge_of_the_trunk_does_not_end_its_withdrawals(
     store.revert(store.merge(n.main, n.job).id, n.job)
     with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
         store.merge(n.job, n.main)
+
+
+def test_nor_does_the_trunk_by_reverting_that_merge(store, n, main, fork):
+    fork(n.job)
+    removal = main.remove(["a"])
+    down = store.merge(n.main, n.job)
+    with pytest.raises(Conflict, match="this branch made itself.*revert the removal itself") as refusal:
+        store.revert(down.id, n.main)
+    assert refusal.value.cells["into_commit"].to_pylist() == [removal.id]
+    assert ids(store, store.revert(removal.id, n.main).id) == "abc"
 
 
 def test_nor_does_one_that_was_merged_up_in_between(store, n, main, fork):

@@ -1,7 +1,7 @@
 """Gathering the conflicts of a write or merge into one refusal."""
 
 import asyncio
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +15,7 @@ from hedgerow.engine.rules.merge_rules import Refusal
 from hedgerow.errors import Conflict
 from hedgerow.format.claims import I64
 
+Cause: TypeAlias = (Refusal | Literal["changed", "withdrawn since", "withdrawn apart", "forgotten", "outdated", "keyless"])
 LISTED = 1000
 _TEXT_CHARACTERS = 200
 _MAX_VALUE_BYTES = 256 << 10
@@ -42,7 +43,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
-    cause: Refusal | Literal["changed", "withdrawn since", "forgotten", "outdated", "keyless"] = "differs"
+    cause: Cause = "differs"
 
 
 class Conflicts:
@@ -111,6 +112,8 @@ class Conflicts:
             "restore it on the branch that the subset was made from, and make the subset again",
             "withdrawn since": "was withdrawn since that commit; revert the later removal first, "
             "or restore the row with import_rows and restore=True, revert, and remove it again",
+            "withdrawn apart": "was withdrawn by a removal that this branch made itself, or also has by another way "
+            "than that merge; revert the removal itself",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -153,7 +153,7 @@ async def _writes(
         return (stored.cells << _TIME_BITS | times) * is_had
 
     work = partial(timings.ask, questions.times_of_writes, steps, [], asked)
-    by_times = await offload(np.count_nonzero(asked) * rulings.WORK_BYTES, work)
+    by_times = await offload(int(np.count_nonzero(asked)) * rulings.WORK_BYTES, work)
     listed = joined(at << _TIME_BITS | time for times, at in by_times.items() for time in times)
     had = await had_by(head)
     for whole in await forgotten.sources(engine, head):

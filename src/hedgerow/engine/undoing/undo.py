@@ -2,7 +2,6 @@
 
 from collections.abc import AsyncIterator, Mapping, Sequence
 from itertools import combinations, starmap
-from typing import Literal
 
 import numpy as np
 import pyarrow as pa
@@ -25,7 +24,7 @@ from hedgerow.engine.drafting import (
     withdrawing,
 )
 from hedgerow.engine.drafting.cell_sets import RowCells, ValueCells
-from hedgerow.engine.drafting.conflicts import Clash
+from hedgerow.engine.drafting.conflicts import Cause, Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows
 from hedgerow.engine.graph.version import Version
@@ -257,10 +256,11 @@ class _Revert:
             since = await withdrawing.since(
                 engine, claims, Rows(self._after, found[1]), Rows(draft.target, found[2])
             )
-            args = self._commit, claims, self._before, self._after, np.flatnonzero((after | now) == 0)
-            since[await withdrawing.held_apart(draft, *args)] = True
             self._refuse_rows(addresses[since], found[2].revisions[since], before[since], "withdrawn since")
-            gone = np.flatnonzero((after == 0) & ~since)
+            at = np.flatnonzero(((after | now) == 0) & ~since)
+            at = await withdrawing.held_apart(draft, self._commit, claims, self._before, self._after, at)
+            self._refuse_rows(addresses[at], found[2].revisions[at], before[at], "withdrawn apart")
+            gone = np.setdiff1d(np.flatnonzero((after == 0) & ~since), at)
             claims, found = claims.take(gone), [each.take(gone) for each in found]
             addresses, before, after, now = (a[gone] for a in (addresses, before, after, now))
         is_same = now == after  # Most rows are as the commit left them, and need not be read here.
@@ -287,7 +287,7 @@ class _Revert:
         return offered
 
     def _refuse_rows(
-        self, rows: I64, ours: I64, theirs: I64, cause: Literal["changed", "withdrawn since"]
+        self, rows: I64, ours: I64, theirs: I64, cause: Cause
     ) -> None:
         listed = slice(self._draft.conflicts.room)
         nothing = pa.nulls(len(rows[listed]))
