@@ -17,10 +17,10 @@ def bad(store, n, fork):
     return store.merge(n.job, n.main)
 
 
-@pytest.mark.parametrize(
-    ("source", "into", "counts"), [("job", "main", (1, 0)), ("main", "job", (0, 1))]
-)
-def test_the_revert_of_a_removal_does_not_undo_the_revert_of_the_import(store, n, main, fork, source, into, counts):
+@pytest.mark.parametrize(("source", "into", "counts"), [("job", "main", (1, 0)), ("main", "job", (0, 1))])
+def test_the_revert_of_a_removal_does_not_undo_the_revert_of_the_import(
+    store, n, main, fork, source, into, counts
+):
     imported = main.import_rows({"id": ["x"]})
     removal = fork(n.job).remove(["x"])
     store.revert(imported.id, n.main)

@@ -6,7 +6,7 @@
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
   sender: the same conflicts, and the same content once those are settled. One store alone may refuse or leave out a
   cell only if an earlier pin has its removal there alone, or has reverted its merge, or was made there by a filter
-  after that cell was undone.
+  after that cell was undone. It also refuses a copied removal that meets a write which the copy lacks.
 - **Stays:** no plain merge brings back a withdrawn id, unless someone who saw the withdrawal did.
 
 Run as a program under a release, it adds that release's fixture of histories that have begun.
@@ -55,6 +55,15 @@ def origins(store, ref, id):
     with suppress(hedgerow.NotFound):
         return [each for each in store.history(ref, id) if each.state != "left out"]
     return []
+
+
+def removes_unseen_work(store, copy, other, id, key):
+    """Whether the history of a copy has a copied removal of this cell, and lacks a write of it that the other has."""
+    ours, theirs = ([it for it in origins(store, ref, id) if it.key == key] for ref in (copy, other))
+    commits = [{it.commit.id for it in each} for each in (ours, theirs)]
+    return any(it.is_removal and it.commit.id not in commits[1] for it in ours) and any(
+        not it.is_removal and it.commit.id not in commits[0] for it in theirs
+    )
 
 
 def is_withdrawn(store, ref, id):
@@ -106,6 +115,8 @@ class Trial:
                 yield cell, self.has_reverted_the_work() and "reverted merges"
             elif cell in self.unsettled:
                 yield cell, self.is_stale(*cell) and "stale for a subset"
+            elif removes_unseen_work(self.store, self.pin, self.base, *cell):
+                yield cell, "a copied removal meets unseen work"
             else:
                 yield cell, self.is_unseen_by(other, *cell) and "conflicts with unseen removals"
         if None in (self.merged, other.merged):

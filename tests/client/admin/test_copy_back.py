@@ -313,7 +313,9 @@ def test_so_does_a_second_detach_arrive(stores, count, is_replaced_first):
     main.import_rows({"id": ["c"]})
     lab.pin("main", "v2")
     copy_with_stops(lab, "v2", laptop)
-    assert laptop.merge("v2", "main").removed == count
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        laptop.merge("v2", "main")
+    assert laptop.merge("v2", "main", prefer="source").removed == count
     assert [each.added for each in laptop.log("v2") if len(each.parents) == 1] == [1, 0]
     send(laptop, "again", lab)
     lab.merge("again", "main")

@@ -159,6 +159,10 @@ def test_a_disk_skips_no_pin_that_a_removal_needs_to_reach_a_direct_copy(tmp_pat
         disk.copy("last", far)
     for name in "skipped", "last":
         disk.copy(name, far)
-    far.merge("last", far.create_branch("work", "direct").name)
+    with pytest.raises(
+        hedgerow.Conflict, match="removed in another store"
+    ):  # It lacks the direct copy's writes.
+        far.merge("last", far.create_branch("work", "direct").name)
+    far.merge("last", "work", prefer="source")
     assert far.snapshot("work").keys() == last.keys()
     assert far.snapshot("work").count() == last.count()

@@ -145,11 +145,13 @@ def test_so_it_does_with_rows_that_were_corrected_and_changed_back(stores, count
     assert conflict.value.total == count
 
 
-def test_a_copied_removal_spares_other_work(stores):
+def test_a_copied_removal_conflicts_with_other_work(stores):
     sender, receiver = stores
     sender.branch("main").detach("p", ids=["a"])
     put(receiver.branch("main"), "a", 2)
-    send(sender, receiver)
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        send(sender, receiver, "next")
+    receiver.merge("next", "main", prefer="into")
     assert keys(receiver) == {"a": 2, "b": 1}
 
 

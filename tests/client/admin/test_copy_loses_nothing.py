@@ -95,7 +95,9 @@ def test_a_removal_conflicts_with_the_same_work_after_the_copy(lab, laptop):
     with pytest.raises(hedgerow.Conflict, match="written on the other since"):
         lab.merge("done", "main")
     WRITES["value"](lab.branch("main"), 4)
-    lab.merge("done", "main")
+    with pytest.raises(hedgerow.Conflict, match="removed in another store"):
+        lab.merge("done", "main")
+    lab.merge("done", "main", prefer="into")
     assert keys(lab) == {"a": 1, "b": 4}
 
 

@@ -45,12 +45,17 @@ def merged(store, source, base, prefer=None):
     return {row["id"]: {name: value for name, value in row.items() if value is not None} for row in rows}
 
 
-def past_a_filter(lab, laptop):
-    """The job gets the copied pin only through a subset that lacks `a`."""
+def past_a_filter(lab, laptop, detaches=False):
+    """The job gets the copied pin only through a subset that lacks `a`. So its copy lacks that pin's writes of it."""
     send(lab, "main", "first", laptop)
     lab.merge(lab.pin("first", "part", where="id != 'a'").id, "job")
     send(lab, "job", "next", laptop)
-    assert merged(laptop, "next", "first") == merged(lab, "next", "first")
+    if detaches:
+        with pytest.raises(
+            hedgerow.Conflict, match=r"p/k of 'a' was removed in another store|'p/k' is int64"
+        ):
+            laptop.merge("next", laptop.create_branch("refused", "first").name)
+    assert merged(laptop, "next", "first", "source" if detaches else None) == merged(lab, "next", "first")
 
 
 JOBS = {
@@ -65,17 +70,17 @@ JOBS = {
 }
 
 
-@pytest.mark.parametrize("work", JOBS.values(), ids=JOBS)
-def test_work_arrives_on_a_sample_that_the_pin_has_from_before_the_copied_one(lab, laptop, work):
-    work(lab.branch("job"))
-    past_a_filter(lab, laptop)
+@pytest.mark.parametrize("job", JOBS)
+def test_work_arrives_on_a_sample_that_the_pin_has_from_before_the_copied_one(lab, laptop, job):
+    JOBS[job](lab.branch("job"))
+    past_a_filter(lab, laptop, detaches="detach" in job)
 
 
 @pytest.mark.parametrize("job", [job for job in JOBS if "detach" in job])
 def test_a_detach_arrives_and_spares_a_key_that_the_pin_never_saw(lab, laptop, job):
     put(lab.branch("main"), "unseen")
     JOBS[job](lab.branch("job"))
-    past_a_filter(lab, laptop)
+    past_a_filter(lab, laptop, detaches=True)
 
 
 def test_a_correction_arrives_and_spares_a_key_that_the_pin_never_saw(lab, laptop):
@@ -125,9 +130,10 @@ def test_a_detach_arrives_beside_a_value_that_the_receiver_had_detached(lab, lap
     put(work := laptop.create_branch("work", "first"), "other", 1)
     detach(work)
     send(laptop, "work", "next", lab)
-    with pytest.raises(hedgerow.Conflict, match="1 conflict; p/other of 'a'"):
+    with pytest.raises(hedgerow.Conflict) as refusal:
         lab.merge("next", "main")
-    assert "p/k" not in merged(lab, "next", "main", prefer)["a"]
+    assert sorted(refusal.value.cells["key"].to_pylist()) == ["k", "other"]
+    assert ("p/k" in merged(lab, "next", "main", prefer)["a"]) == (prefer == "into")
 
 
 def test_a_correction_arrives_beside_a_value_that_the_receiver_had_detached(lab, laptop):

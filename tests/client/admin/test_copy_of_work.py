@@ -8,6 +8,7 @@ import pytest
 import hedgerow
 from hedgerow.api import limits
 from tests.client.admin.copies import assert_same, copy_with_stops
+from tests.client.admin.copy_histories import removes_unseen_work
 
 
 @pytest.fixture
@@ -206,16 +207,20 @@ def test_any_work_merges_as_it_does_in_one_store(lab, laptop, work, seed):
     lab.pin("work", "here", where=where)
     laptop.pin("work", "there", where=where)
     laptop.copy("there", lab)
-    results = []
+    refused, merged = [], []
     for name in "here", "there":
         try:
             lab.merge(name, lab.create_branch(f"with-{name}", "main").name)
+            refused.append(set())
         except hedgerow.Conflict as error:
-            results.append(error.total)
-        else:
-            rows = lab.snapshot(f"with-{name}").scan().read_all().to_pylist()
-            results.append({row["id"]: (row["lang"], row.get("p/label")) for row in rows})
-    assert results[0] == results[1]
+            refused.append({(each["id"], each["key"]) for each in error.cells.to_pylist()})
+            lab.merge(name, f"with-{name}", prefer="into")
+        rows = lab.snapshot(f"with-{name}").scan().read_all().to_pylist()
+        merged.append({row["id"]: (row["lang"], row.get("p/label")) for row in rows})
+    more = refused[1] - refused[0]
+    assert refused[0] <= refused[1] and all(removes_unseen_work(lab, "there", "main", *each) for each in more)
+    for id in {*merged[0], *merged[1]} - {id for id, _ in refused[1]}:
+        assert merged[0].get(id) == merged[1].get(id)
 
 
 def test_work_goes_through_a_third_store_only_if_that_has_a_twin(lab, laptop, work, tmp_path):

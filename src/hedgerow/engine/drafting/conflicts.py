@@ -15,7 +15,9 @@ from hedgerow.engine.rules.merge_rules import Refusal
 from hedgerow.errors import Conflict
 from hedgerow.format.claims import I64
 
-Cause: TypeAlias = (Refusal | Literal["changed", "withdrawn since", "withdrawn apart", "forgotten", "outdated", "keyless"])
+Cause: TypeAlias = (
+    Refusal | Literal["changed", "withdrawn since", "withdrawn apart", "forgotten", "outdated", "keyless"]
+)
 LISTED = 1000
 _TEXT_CHARACTERS = 200
 _MAX_VALUE_BYTES = 256 << 10

@@ -14,14 +14,14 @@ import numpy as np
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
-from hedgerow.engine.drafting import forgotten
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_steps
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.history import lineage
 from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import knows
-from hedgerow.engine.reading.provenance import log_end
+from hedgerow.engine.reading.provenance import earlier_commits, log_end
 from hedgerow.engine.rules import merge_rules, questions, rulings, timings
 from hedgerow.engine.rules.merge_rules import Cell, Namer
 from hedgerow.engine.rules.rulings import Rulings, Step
@@ -92,14 +92,9 @@ async def _are_late(draft: Draft, cells: Cells, sides: Sequence[list[Step]], ask
         meetings = await ask_steps(_meeting, sides[side], sides[other], len(asked), at)
         is_late[at[meetings == _NEW_PUT]] = True
         if len(at := at[meetings == _KNOWN_PUTS]):
-            stored, is_open = await _stored_for(draft, cells, at), np.isin(np.arange(len(asked)), at)
-            (listed, had), others = [
-                await _writes(engine, heads[each], sides[each], is_open, stored) for each in (side, other)
-            ]
-            known = np.concatenate(others)
-            is_late[np.setdiff1d(listed, known) >> _TIME_BITS] = True
-            reruns = stored.take(np.flatnonzero((had != 0) & ~np.isin(had, known) & ~is_late[stored.cells]))
-            is_late[reruns.cells[await _were_written(engine, cells, reruns)]] = True
+            listed = [await _listed(sides[each], at, len(asked)) for each in (side, other)]
+            stored = await _stored_for(draft, cells, at)
+            is_late[await _with_reruns(engine, cells, stored, heads[side], heads[other], *listed)] = True
     return is_late
 
 
@@ -139,27 +134,45 @@ async def _stored_for(draft: Draft, cells: Cells, at: I64) -> _Stored:
     return found
 
 
-async def _writes(
-    engine: Engine, head: Pointer, steps: list[Step], asked: Mask, stored: _Stored
-) -> tuple[I64, I64]:
-    """The writes that a side's cells list, and for each stored position its write if the side has had it, or 0.
+async def _listed(steps: list[Step], at: I64, count: int) -> I64:
+    """The writes that these cells list. Of equal ones, that is one."""
+    work = partial(timings.ask, questions.times_of_writes, steps, [], np.isin(np.arange(count), at))
+    by_times = await offload(len(at) * rulings.WORK_BYTES, work)
+    return joined(which << _TIME_BITS | time for times, which in by_times.items() for time in times)
 
-    A subset forgets the reruns of the cells that it keeps, so its source is asked about those.
-    """
 
-    async def had_by(commit: Pointer) -> I64:
-        is_had = await knows(await engine.commits.version(commit), stored.addresses)
-        times = await engine.times.of((stored.addresses >> POSITION_BITS) * is_had)
-        return (stored.cells << _TIME_BITS | times) * is_had
+async def _with_reruns(
+    engine: Engine, cells: Cells, stored: _Stored, side: Pointer, other: Pointer, listed: I64, known: I64
+) -> I64:
+    """The cells with a write that only one side has. Both sides' cells list some, and the others are stored."""
+    is_ours, is_theirs = [
+        await _had(engine, head, await lineage.subsets(engine, head), stored) for head in (side, other)
+    ]
+    times = await engine.times.of((stored.addresses >> POSITION_BITS) * (is_ours | is_theirs))
+    writes = stored.cells << _TIME_BITS | times
+    at = np.flatnonzero(is_ours & ~is_theirs)
+    at = at[~np.isin(writes[at], known)]
+    unseen = np.append(listed, writes[at[await _were_written(engine, cells, stored.take(at))]])
+    unseen = np.setdiff1d(unseen, np.append(known, writes[is_theirs]))
+    if len(at := np.flatnonzero(np.isin(stored.cells, unseen >> _TIME_BITS))):
+        # A copy has merged the pins that it builds on, so its subsets are not among its first parents.
+        earlier = {each async for each in earlier_commits(engine.commits, other, stored.addresses[at])}
+        subsets = [each for each in earlier if lineage.is_subset(await engine.commits.get(each))]
+        unseen = np.setdiff1d(unseen, writes[at[await _had(engine, other, subsets, stored.take(at))]])
+    return unseen >> _TIME_BITS
 
-    work = partial(timings.ask, questions.times_of_writes, steps, [], asked)
-    by_times = await offload(int(np.count_nonzero(asked)) * rulings.WORK_BYTES, work)
-    listed = joined(at << _TIME_BITS | time for times, at in by_times.items() for time in times)
-    had = await had_by(head)
-    for whole in await forgotten.sources(engine, head):
-        earlier = await had_by(whole)
-        had |= earlier * np.isin(stored.cells, stored.cells[np.isin(earlier, listed)])
-    return listed, had
+
+async def _had(engine: Engine, head: Pointer, subsets: list[Pointer], stored: _Stored) -> Mask:
+    """A subset forgets the reruns of the cells that it keeps, so its source is asked about those."""
+
+    async def known_to(commit: Pointer) -> Mask:
+        return await knows(await engine.commits.version(commit), stored.addresses)
+
+    found = await known_to(head)
+    for subset in subsets:
+        is_kept = np.isin(stored.cells, stored.cells[await known_to(subset)])
+        found |= is_kept & await known_to((await engine.commits.get(subset)).parents[0])
+    return found
 
 
 async def _were_written(engine: Engine, cells: Cells, stored: _Stored) -> Mask:

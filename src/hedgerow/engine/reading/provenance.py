@@ -109,7 +109,7 @@ class _Sample:
         """The versions from which a subset dropped the sample. Only a subset forgets a write."""
         versions = []
         if len(forgotten):
-            async for each in _earlier(self.engine.commits, head, forgotten):
+            async for each in earlier_commits(self.engine.commits, head, forgotten):
                 commit = await self.engine.commits.describe(each)
                 if commit.is_subset and not (await self.find(await self._version(each))).rows[0]:
                     versions.append(await self._version(commit.parents[0]))
@@ -237,7 +237,7 @@ async def _probe(engine: Engine, head: Pointer, claims: Claims, upto: int) -> Ma
     matches = (await engine.index.probe(claims, upto)).spread()
     if len(matches.lacking):
         await lookup.complete_for(matches, await engine.commits.version(head), with_past=True)
-        async for each in _earlier(engine.commits, head, matches.addresses):
+        async for each in earlier_commits(engine.commits, head, matches.addresses):
             await lookup.complete_for(matches, await engine.commits.version(each), with_past=True)
     return matches
 
@@ -261,7 +261,7 @@ async def known_writers(engine: Engine, head: Pointer, addresses: I64) -> dict[i
     """
     commits, heads = engine.commits, [head]
     writes: dict[int, tuple[Commit, Pointer]] = {}
-    earlier = _earlier(commits, head, addresses)
+    earlier = earlier_commits(commits, head, addresses)
     while len(addresses) and (head := heads.pop() if heads else await anext(earlier, "")):
         seen = await knows(await commits.version(head), addresses)
         found, addresses = addresses[seen], addresses[~seen]
@@ -278,7 +278,7 @@ async def known_writers(engine: Engine, head: Pointer, addresses: I64) -> dict[i
     return writes
 
 
-async def _earlier(commits: Commits, head: Pointer, addresses: I64) -> AsyncIterator[Pointer]:
+async def earlier_commits(commits: Commits, head: Pointer, addresses: I64) -> AsyncIterator[Pointer]:
     """The commits by which a sample came to the head, and their parents. They know what a subset has forgotten."""
     heads, met = [head], set[Pointer]()
     while heads:

@@ -286,9 +286,7 @@ class _Revert:
         offered: I64 = before[undone & (before != 0) & (before != now)]
         return offered
 
-    def _refuse_rows(
-        self, rows: I64, ours: I64, theirs: I64, cause: Cause
-    ) -> None:
+    def _refuse_rows(self, rows: I64, ours: I64, theirs: I64, cause: Cause) -> None:
         listed = slice(self._draft.conflicts.room)
         nothing = pa.nulls(len(rows[listed]))
         clash = Clash(None, None, rows[listed], nothing, nothing, ours[listed], theirs[listed], cause)
