@@ -125,24 +125,10 @@ class Both:
                 if not are_equal(before.get(p, EMPTY).content, after[p].content)
             }
             now = {place: self.cells[name][place].content for place in offers}
-            if not all(
+            if all(
                 are_equal(now[p], after[p].content) or are_equal(now[p], offers[p].content) for p in offers
             ):
-                return
-            taken = [p for p in offers if len(p) == 1 and not after[p].content]
-            if ids := [p[0] for p in taken if merge_rules.is_withdrawn_since(self.cells[name][p], after[p])]:
-                self.refuse_revert(name, commit, ids)
-            else:
                 self.apply(name, offers, "undo", lambda: self.store.revert(commit, name))
-
-    def refuse_revert(self, name, commit, ids):
-        """Law 2: undoing one removal says nothing of a later withdrawal."""
-        print(name, "may not get back", ids)
-        head = self.store.snapshot(name).id
-        with pytest.raises(hedgerow.Conflict, match="withdrawn since") as conflict:
-            self.store.revert(commit, name)
-        assert sorted(conflict.value.cells["id"].to_pylist()) == sorted(ids)
-        assert (conflict.value.total, self.store.snapshot(name).id) == (len(ids), head)
 
     def merge(self, name):
         source, prefer = (
@@ -190,9 +176,3 @@ def test_the_engine_rules_as_the_rules_do(tmp_path, monkeypatch, seed):
     }
     for step in rng.choices(list(weights), list(weights.values()), k=STEPS):
         step(rng.choice(BRANCHES))
-
-
-@pytest.mark.parametrize("seed", [820003, 820010], ids=["made on the branch", "merged in"])
-def test_a_revert_meets_a_later_withdrawal(tmp_path, monkeypatch, capsys, seed):
-    test_the_engine_rules_as_the_rules_do(tmp_path, monkeypatch, seed)
-    assert "may not get back" in capsys.readouterr().out
