@@ -71,7 +71,7 @@ def test_the_parent_of_a_reverted_fork_still_has_its_withdrawal(
 def test_a_fork_is_not_reverted_past_the_merge_of_its_parent(store, n, fork, bad):
     store.revert(bad.id, fork(n.fix).name)
     store.merge(n.consent, n.main)
-    with pytest.raises(Conflict, match="'a' was withdrawn by a removal that .* by another way"):
+    with pytest.raises(Conflict, match=r"'a' was withdrawn by a removal that .* by another way"):
         store.revert(bad.id, n.main)
     with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
         store.merge(n.fix, n.main)
@@ -104,7 +104,7 @@ def test_nor_does_the_trunk_by_reverting_that_merge(store, n, main, fork):
     fork(n.job)
     removal = main.remove(["a"])
     down = store.merge(n.main, n.job)
-    with pytest.raises(Conflict, match="this branch made itself.*revert the removal itself") as refusal:
+    with pytest.raises(Conflict, match=r"this branch made itself.*revert the removal itself") as refusal:
         store.revert(down.id, n.main)
     assert refusal.value.cells["into_commit"].to_pylist() == [removal.id]
     assert ids(store, store.revert(removal.id, n.main).id) == "abc"
