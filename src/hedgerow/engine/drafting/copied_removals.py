@@ -159,7 +159,8 @@ async def _with_reruns(
         earlier = {each async for each in earlier_commits(engine.commits, other, stored.addresses[at])}
         subsets = [each for each in earlier if lineage.is_subset(await engine.commits.get(each))]
         unseen = np.setdiff1d(unseen, writes[at[await _had(engine, other, subsets, stored.take(at))]])
-    return unseen >> _TIME_BITS
+    found: I64 = unseen >> _TIME_BITS
+    return found
 
 
 async def _had(engine: Engine, head: Pointer, subsets: list[Pointer], stored: _Stored) -> Mask:
