@@ -10,6 +10,12 @@ from urllib.parse import parse_qsl, quote, unquote
 from corpora import write
 
 from hedgerow.client.links import buckets
+from hedgerow.client.links.patience import Patience
+
+
+def without_patience(monkeypatch):
+    """A read is tried twice, whatever the store's timeout."""
+    monkeypatch.setattr(Patience, "timeout", property(lambda _: 0, lambda *_: None), raising=False)
 
 
 class Bucket:
@@ -17,11 +23,12 @@ class Bucket:
 
     root, page = "s3://b/c", 3
 
-    def __init__(self, monkeypatch, _folder=None):
+    def __init__(self, monkeypatch, _folder=None, is_patient=False):
         self.objects, self.before = {}, lambda what: None
         for name, value in {"ENDPOINT_URL_S3": "http://127.0.0.1", "SKIP_SIGNATURE": "true"}.items():
             monkeypatch.setenv(f"AWS_{name}", value)
-        monkeypatch.setattr(buckets, "_PAUSES_SECONDS", [0])
+        if not is_patient:
+            without_patience(monkeypatch)
         monkeypatch.setattr(buckets.Bucket, "_try", self._try)
 
     def put(self, files):
@@ -74,7 +81,7 @@ def _tag(data):
 class Disk:
     def __init__(self, monkeypatch, folder):
         self.root, self.before = folder / "c", lambda what: None
-        monkeypatch.setattr("hedgerow.corpus.versions._PAUSES_SECONDS", [0])
+        without_patience(monkeypatch)
         for module, name in (os, "stat"), (os, "scandir"), (os, "listdir"), (builtins, "open"):
             monkeypatch.setattr(module, name, self._watched(getattr(module, name)))
 

@@ -4,6 +4,7 @@ import errno
 
 import pytest
 import soundfile
+from simulated_sources import without_patience
 from test_parts_against_decoding import lab, parts, written  # noqa: F401
 
 import hedgerow
@@ -12,6 +13,7 @@ import hedgerow
 @pytest.mark.parametrize("call", ["sf_open", "sf_seek", "sf_readf"])
 @pytest.mark.parametrize("kind", ["WAV", "MP3", "OGG"])
 def test_the_import_stops(lab, monkeypatch, kind, call):  # noqa: F811
+    without_patience(monkeypatch)
     data, library = written(kind), soundfile._snd
 
     class Failing:

@@ -135,7 +135,7 @@ class Session:
         if table is not None and table.schema.get_field_index(LINK) >= 0:
             from hedgerow.client.links.fetching import filled  # Few clients need it.
 
-            table = filled(table)
+            table = filled(table, self.timeout)
         return answer, table
 
     def exchange_links(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:

@@ -18,7 +18,7 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.known import KnownClips
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report, Span, recording_of
-from hedgerow.corpus.names import chosen_column, is_named_text
+from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, chosen_column, find_column, is_named_text
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.repeats import Repeats
 from hedgerow.corpus.text import is_text, reading_of
@@ -31,6 +31,7 @@ PathLike = str | os.PathLike[str]
 
 KEPT_BYTES = 64 << 20  # a first pass that fits in this is kept, which saves the second
 ROW_BYTES = 200  # roughly what a row holds outside its table
+_ITEMS_TRIED = 4  # of a file of keys, to see which ids it means
 
 
 class Renamed(Exception):
@@ -86,6 +87,8 @@ class Corpus:
                 )
             if held.exists and not keys and id_columns.applies(source, self._reading):
                 id_columns.require_new(source, self._reading_of(source, final=False), held)
+            if keys and (column := _path_column(source, self._reading_of(source, final=False), held)):
+                self._reading.by_path[str(source.path)] = column
         self._types = Types(options.types, held)
         self._total = 0
         self._tables: dict[str, str] = {}  # the formats of the files whose columns are free, as a dump's are
@@ -105,7 +108,7 @@ class Corpus:
                 self._types.observe(item)
                 self.known.enter(item)
                 repeats.enter(item)
-                has_rows = True
+                has_rows = has_rows or bool(item)
                 self.inventory.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
         if unknown := set(options.types) - self._reading.columns:
@@ -116,7 +119,7 @@ class Corpus:
                 raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
         repeats.check(self._again(final=False))
         self.inventory.close(self._again(final=False), silent=has_rows and not self.has_audio)
-        if options.audio and not self.has_audio and not keys and not corrected:
+        if options.audio and has_rows and not self.has_audio and not keys and not corrected:
             self._reading.note("this corpus names no audio, so its rows have no payload; see --audio-root")
 
     def settle(self) -> Report:
@@ -233,6 +236,36 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
             reading.used.clear()
             yield item
     all_used.extend(reading.used)
+
+
+def _path_column(source: Source, reading: Reading, held: Held) -> str | None:
+    """The column of a file of keys from which, with its times, an import has made ids that the branch has."""
+
+    def first(by_path: dict[str, str]) -> tuple[list[Chunk], str]:
+        own = replace(reading, notes={}, used=[], columns=set(), id_columns=set(), by_path=by_path)
+        found = [item for item in islice(_chunks(source, own), _ITEMS_TRIED) if isinstance(item, Chunk)]
+        return found, min((name for _, name in own.id_columns), default="")
+
+    usual, own = first({})
+    names = [own, *(name for chunk in usual for name in chunk.table.column_names[1:])]
+    if reading.options.id_column:
+        column = find_column([own], AUDIO_COLUMNS[1:])
+    elif source.format == "jsonl" and "audio_filepath" in names:  # An import takes it for NeMo's.
+        column = "audio_filepath"
+    else:
+        column = None if own in ID_COLUMNS else find_column(names, AUDIO_COLUMNS[1:])
+    if not column:
+        return None
+    ours = {sample for chunk in usual for sample in chunk.ids()}
+    theirs = {sample for chunk in first({str(source.path): column})[0] for sample in chunk.ids()}
+    if not (made := held.among(theirs - ours)):
+        return None
+    if column != own and (named := held.among(ours - theirs)):
+        raise InvalidInput(
+            f"{source.path}: the branch has rows by its {own!r}, such as {min(named)!r}, and by its {column!r}, "
+            f"such as {min(made)!r}; choose with --id-column"
+        )
+    return column
 
 
 def _archives(chunk: Chunk) -> set[str]:

@@ -10,13 +10,14 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-from hedgerow.corpus import text, tree
+from hedgerow.corpus import text, tree, versions
 from hedgerow.corpus.chunks import CHUNK_ROWS
 from hedgerow.corpus.formats import (
     FORMATS,
     JSON,
     TABLES,
     TARS,
+    arrow,
     delimited,
     fairseq,
     kaldi,
@@ -120,6 +121,14 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
     ):
         lacks = f"{kind} files" if kind else "manifest and no audio"
         cause = next((f"; {cause}" for path, cause in reading.refused.items() if path.suffix != ".txt"), "")
+        files = (name for _, names in tree.walk(root, reading.options) for name in names)
+        if kind is None and (
+            name := next((each for each in files if each.lower().endswith(arrow.SUFFIXES)), None)
+        ):
+            raise InvalidInput(
+                f"{root}: it holds Arrow files such as {name}, and no {arrow.STATE} to say which are its rows; "
+                "name them, or for all use --format arrow"
+            )
         raise InvalidInput(f"{root}: it holds no {lacks}{cause}")
     return [("folder", root)]
 
@@ -154,6 +163,9 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
         name.lower() in ("wav.scp", "wav.scp.txt", "wav.scp.gz") for name in others
     ):
         return [("kaldi", kaldi.source_of(folder / "wav.scp"))]
+    if kind in (None, "arrow") and arrow.STATE in others and (saved := arrow.saved_in(folder)):
+        reading.used.extend([folder / arrow.STATE, folder / "dataset_info.json"])
+        return [("arrow", path) for path in saved if not tree.is_skipped(folder, path.name, reading.options)]
     suffixes = _MANIFESTS if kind in (None, "audiofolder") else FORMATS[kind].suffixes
     names = [name for name in others if name.lower().endswith(suffixes)]
     if names and kind is None:
@@ -222,10 +234,12 @@ def _lhotse_rows(found: list[tuple[str, Path]], reading: Reading) -> list[tuple[
 
 
 def _detect(path: Path, reading: Reading, in_folder: bool = False) -> str:
-    with path.open("rb") as file:
+    with versions.opened(path) as file:
         start = file.read(262)
     if start.startswith(b"PAR1") or path.suffix.lower() == ".parquet":
         return "parquet"
+    if start.startswith(arrow.FILE_START) or path.suffix.lower() in arrow.SUFFIXES:
+        return "arrow"
     if not reading.keys and (path.name.lower().endswith(TARS) or start[257:] == b"ustar"):
         return "webdataset"
     if not reading.keys and is_audio_file(path.name):

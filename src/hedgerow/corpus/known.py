@@ -65,7 +65,7 @@ class KnownClips:
             str(source.path): (reading.options.prefix_for(source.path), os.path.abspath(source.root))
             for source in sources
         }
-        self._parquet = {str(source.path) for source in sources if source.format == "parquet"}
+        self._parquet = {str(source.path) for source in sources if source.format in ("parquet", "arrow")}
         self._stems, self._present, self._rows = Hashes(), Hashes(), 0
         self._others = Lookup()  # the branch's ids that may be twins, under their names
         self._spellings = Spellings(self._times_under)

@@ -161,7 +161,7 @@ class Mirror:
 
     def _list(self, start: str, delimiter: str) -> Iterator[tuple[str, int]]:
         name, _, prefix = start.removeprefix(SCHEME).partition("/")
-        for key, size, tag in Bucket(name).listing(prefix, delimiter):
+        for key, size, tag in Bucket(name, versions.patience()).listing(prefix, delimiter):
             self._sizes.add(url := f"{SCHEME}{name}/{key}", size)
             if size or tag:  # A folder has neither.
                 versions.note(url, versions.of_object(url, tag))
@@ -199,7 +199,7 @@ def remote(path: object) -> str | None:
 def get(url: str, offset: int, size: int) -> bytes:
     """Of the object as it was at first sight. Less, if it ends."""
     bucket, _, key = url.removeprefix(SCHEME).partition("/")
-    return Bucket(bucket).read(
+    return Bucket(bucket, versions.patience()).read(
         key, offset, size, lambda tag: versions.require(url, versions.of_object(url, tag))
     )
 

@@ -16,7 +16,7 @@ from hedgerow.client.links.buckets import SCHEME
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.corpus import tree, versions
 from hedgerow.corpus.detect import expand
-from hedgerow.corpus.formats import tars
+from hedgerow.corpus.formats import arrow, tars
 from hedgerow.corpus.mirror import Mirror, get
 from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import is_audio_file
@@ -27,7 +27,7 @@ _AT_ONCE = 16
 _STEP_BYTES = 8 << 20
 _AHEAD_BYTES = 4096
 """Usually enough for all that lies between two clips of a tar."""
-_SELF_CONTAINED = (*tars.TARS, ".parquet")
+_SELF_CONTAINED = (*tars.TARS, ".parquet", *arrow.SUFFIXES)
 
 
 def fill(mirror: Mirror, patterns: Collection[str], options: Options) -> None:

@@ -311,6 +311,7 @@ class Reading:
         default_factory=set
     )  # each file, with a column that gave its ids
     guessed_ids: dict[str, tuple[str, str | None]] = field(default_factory=dict)  # id and audio columns
+    by_path: dict[str, str] = field(default_factory=dict)  # files of keys whose ids a column of paths gives
     naming: Naming = field(default_factory=Naming)
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
     as_stored: set[str] = field(default_factory=set)  # those of them whose tensors it has not permuted

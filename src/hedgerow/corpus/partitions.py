@@ -18,7 +18,7 @@ from hedgerow.corpus.sound import WHOLE_WITHIN_S
 from hedgerow.corpus.times import seconds_in, span_columns
 from hedgerow.errors import InvalidInput
 
-FORMATS = ("parquet", "csv", "tsv", "jsonl", "nemo")
+FORMATS = ("parquet", "arrow", "csv", "tsv", "jsonl", "nemo")
 """What the tools that partition can write."""
 _PARTITION = re.compile(r"([^=?]+\??)=([^=]*)")  # `watch?v=abc` is part of a URL.
 _BASE64 = re.compile(r"([\w+-]{4})*[\w+-]{2}[AEIMQUYcgkosw048]=", re.ASCII)

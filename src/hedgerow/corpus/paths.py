@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from hedgerow import Snapshot
 from hedgerow.corpus import tree
+from hedgerow.corpus.held import Held
 from hedgerow.corpus.names import AUDIO_COLUMNS, is_audio_file
 from hedgerow.corpus.sound import WHOLE_WITHIN_S
 from hedgerow.corpus.times import start_column
@@ -71,6 +72,22 @@ def ids_of(table: pa.Table, snapshot: Snapshot, prefix: str, strip: str = "") ->
         found |= dict.fromkeys([prefix + path] if samples else [], "".join(samples))
     _require_same_parts(table, found, snapshot)
     return [found.get(path, path) for path in paths]
+
+
+def other_ids(table: pa.Table, held: Held, prefix: str) -> str:
+    """Advice for a table whose ids name no sample, if another of its columns would."""
+    first = table[:_COMPARED]
+    if held.among(first["id"].to_pylist()):
+        return ""
+    texts = {it.name: first[it.name].drop_null().to_pylist() for it in first.schema if it.type == pa.string()}
+    del texts["id"]
+    for name, cells in texts.items():
+        if cells and held.among(ids := {prefix + cell for cell in cells}) == ids:
+            return f"; column {name!r} holds the branch's ids, so try --id-column {name}"
+    for name, cells in texts.items():
+        if cells and all(map(is_audio_file, cells)):
+            return f"; to go by the paths of their audio, try --id-column {name}"
+    return ""
 
 
 def _stripped(path: str, folder: str) -> str | None:

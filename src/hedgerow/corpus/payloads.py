@@ -8,16 +8,18 @@ import stat
 import subprocess
 import tempfile
 from collections import deque
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import replace
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.client.links.patience import may_pass
 from hedgerow.corpus import cutting, editions, mirror, packing, shelf, sound, versions
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.cells import cells_of
@@ -41,6 +43,8 @@ from hedgerow.corpus.outside import Bounds
 from hedgerow.util import giving_up
 from hedgerow.util.threads import Pool
 
+T = TypeVar("T")
+
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
 LARGE_BYTES = 16 << 20  # audio of more than this is read on its turn, and not ahead
 MAX_PAYLOAD_BYTES = 1 << 30
@@ -60,6 +64,7 @@ def with_payloads(
     """Adds a `payload` column, and turns rows whose audio cannot be read into problems."""
     pending: deque[Future[_Piece] | Chunk] = deque()  # a chunk here has not been started
     rows_per_piece = 16
+    interest = giving_up.Interest()  # A copied context would hide that of the pool.
 
     def start_more() -> None:
         """Keeps the first `jobs` entries running. Ones that a remainder pushed back still count as held."""
@@ -67,9 +72,8 @@ def with_payloads(
             if place < len(pending) and isinstance(chunk := pending[place], Chunk):
                 if place and sum(isinstance(entry, Future) for entry in pending) >= 2 * jobs:
                     return
-                pending[place] = pool.submit(
-                    copy_context().run, _load_piece, chunk[:rows_per_piece], bounds, with_origins
-                )
+                load = partial(_load_piece, chunk[:rows_per_piece], bounds, with_origins)
+                pending[place] = pool.submit(copy_context().run, interest.bound(load))
                 if len(chunk) > rows_per_piece:
                     pending.insert(place + 1, chunk[rows_per_piece:])
 
@@ -90,7 +94,8 @@ def with_payloads(
         if loaded.table.nbytes > LARGE_BYTES:
             yield loaded.take([])  # each later step holds its last chunk while the next is read
 
-    with Pool(jobs, "hedgerow-read") as pool:
+    with Pool(jobs, "hedgerow-read") as pool, ExitStack() as ending:
+        ending.callback(interest.give_up)
         for item in items:
             if isinstance(item, Problem):
                 yield item
@@ -162,7 +167,7 @@ def _as_column(payloads: list[bytes | None]) -> pa.Array:
 
 def _checked(audio: Audio, manifest: str, bounds: Bounds) -> tuple[bytes | None, bool]:
     """One row's payload, and whether it was cut. Raises BadRow."""
-    payload, is_cut = _load(audio)
+    payload, is_cut = _patiently(recording_of(audio), lambda: _load(audio))
     if payload and (objection := bounds.objection(audio, payload)):
         raise BadRow(objection)
     bounds.require_shown(audio, manifest)
@@ -222,11 +227,20 @@ def shape_of(recording: Recording) -> sound.Shape | None:
 
 
 def shape_or_fault(recording: Recording) -> sound.Shape | Unreadable:
-    try:
+    def measure() -> sound.Shape:
         with _opened(recording, is_shared=True) as source:
             return sound.shape_of(source)
+
+    try:
+        return _patiently(recording, measure)
     except BadRow as error:
         return Unreadable(str(error))
+
+
+def _patiently(recording: Recording | None, work: Callable[[], T]) -> T:
+    """Decoders read files by themselves, so after a fault that may pass their whole work is done again."""
+    path = recording.path if isinstance(recording, Span) else recording
+    return versions.patiently(path if isinstance(path, str) else "a recording", work)
 
 
 @contextmanager
@@ -251,6 +265,8 @@ def _opened(recording: Recording, is_shared: bool) -> Iterator[str | bytes]:
     try:
         yield source
     except OSError as error:
+        if may_pass(error):
+            raise
         raise versions.unreadable(path or "a recording", error) from None
     finally:
         if is_local:
@@ -285,6 +301,8 @@ def _reading(path: str) -> Iterator[None]:
     except FileNotFoundError:
         raise BadRow(f"audio file not found: {path}") from None
     except OSError as error:
+        if may_pass(error):
+            raise
         if error.errno not in versions.LASTING:
             raise versions.unreadable(path, error) from None
         raise BadRow(f"cannot read {path}: {error.strerror}") from None

@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from hedgerow.corpus import text, tree
+from hedgerow.corpus import text, tree, versions
 from hedgerow.corpus.json_values import has_permutation
 from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id, take_id
 
@@ -72,7 +72,7 @@ class Stamp:
         tree.unskip(manifest.parent, file_name(manifest.name).__eq__)
         if not (file := manifest.with_name(file_name(manifest.name))).is_file():
             return None
-        if stamp := cls.decode(file.read_bytes(), manifest):
+        if stamp := cls.decode(versions.contents(file), manifest):
             reading.used.append(file)
             stamp.settle(reading)
         return stamp
@@ -104,5 +104,5 @@ def file_name(manifest: str) -> str:
 def _digest(manifest: Path | None) -> str:
     if manifest is None:
         return ""
-    with manifest.open("rb") as file:
+    with versions.opened(manifest) as file:
         return hashlib.file_digest(file, xxhash.xxh3_128).hexdigest()

@@ -49,12 +49,13 @@ _KEY = re.compile(r'("(?:[^"\\]|\\.)*+")\s*:\s*')
 
 @contextmanager
 def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
-    opener: Any = gzip.open if path.suffix.lower() == ".gz" else open
     versions.stat(path)
-    with io.TextIOWrapper(opener(path, "rb"), options.encoding, "surrogateescape", newline="\n") as file:
-        refuse_packed(path, file.buffer.peek(START_BYTES))
-        yield file
-        versions.stat(path, file.fileno())
+    with versions.opened(path) as stored:
+        plain: Any = gzip.open(stored) if path.suffix.lower() == ".gz" else stored  # noqa: SIM115
+        with io.TextIOWrapper(plain, options.encoding, "surrogateescape", newline="\n") as file:
+            refuse_packed(path, plain.peek(START_BYTES))
+            yield file
+            versions.stat(path, file.fileno())
 
 
 @contextmanager

@@ -87,16 +87,20 @@ def _asking(url: str) -> Iterator[None]:
 
 def entries(folder: str | Path, options: Options) -> tuple[list[str], list[str]]:
     """The names of a folder's files and of its folders, less those that the user skips."""
-    files: list[str] = []
-    folders: list[str] = []
     show(folder)
-    with os.scandir(folder) as found:
-        for entry in found:
-            (folders if entry.is_dir() else files).append(entry.name)
+    files, folders = versions.patiently(folder, lambda: _scanned(folder))
     if options.skip:
         files, folders = (
             [n for n in each if not is_skipped(folder, n, options)] for each in (files, folders)
         )
+    return files, folders
+
+
+def _scanned(folder: str | Path) -> tuple[list[str], list[str]]:
+    files, folders = list[str](), list[str]()
+    with os.scandir(folder) as found:
+        for entry in found:
+            (folders if entry.is_dir() else files).append(entry.name)
     return files, folders
 
 
@@ -206,7 +210,7 @@ def clips_under(folder: Path, options: Options) -> Iterator[str]:
 def has_clips(folder: Path, options: Options) -> bool:
     """Unlike `clips_under`, it need not list a whole folder."""
     show(folder)
-    with os.scandir(folder) as found:
+    with versions.patiently(folder, lambda: os.scandir(folder)) as found:
         for entry in found:
             if entry.name[0] == "." or is_skipped(folder, entry.name, options):
                 continue
@@ -226,5 +230,5 @@ def named(folder: Path, *names: str) -> Path:
     unskip(folder, lambda name: name.lower() in map(str.lower, names))
     if os.path.exists(folder / names[0]) or not folder.is_dir():
         return folder / names[0]
-    present = {name.lower(): name for name in sorted(os.listdir(folder))}
+    present = {name.lower(): name for name in sorted(versions.patiently(folder, lambda: os.listdir(folder)))}
     return folder / next((present[name.lower()] for name in names if name.lower() in present), names[0])

@@ -6,13 +6,15 @@ That holds for a failure too: what could not be read to decide about a row is no
 from __future__ import annotations
 
 import errno
+import io
 import os
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from pathlib import Path
 from typing import TypeVar
 
+from hedgerow.client.links.patience import Patience
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow
 from hedgerow.errors import SourceChanged
@@ -21,22 +23,21 @@ T = TypeVar("T")
 
 ABSENT = errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG
 LASTING = (*ABSENT, errno.EACCES, errno.EPERM, errno.EISDIR, errno.EINVAL)
-_PAUSES_SECONDS = 0.1, 0.5
 
 
 class _Seen:
-    def __init__(self, versions: Lookup) -> None:
-        self.versions, self.has_failures = versions, False
+    def __init__(self, versions: Lookup, patience: Patience) -> None:
+        self.versions, self.has_failures, self.patience = versions, False, patience
 
 
 _seen: ContextVar[_Seen | None] = ContextVar("seen", default=None)
 
 
 @contextmanager
-def noting() -> Iterator[None]:
+def noting(timeout: float) -> Iterator[None]:
     """For one import. Its threads need a copy of this context."""
     with Lookup() as versions:
-        before = _seen.set(_Seen(versions))
+        before = _seen.set(_Seen(versions, Patience(timeout)))
         try:
             yield
         finally:
@@ -85,18 +86,51 @@ def unreadable(source: object, error: OSError) -> SourceChanged:
     return SourceChanged(cause, place=str(source))
 
 
+def patience() -> Patience:
+    return seen.patience if (seen := _seen.get()) else Patience(0)
+
+
 def patiently(path: object, read: Callable[[], T]) -> T:
     """Tries again after a fault that may pass, and then stops the import. One that lasts is raised as it is."""
-    pauses = iter(_PAUSES_SECONDS)
-    while True:
-        try:
-            return read()
-        except OSError as error:
-            if error.errno in LASTING:
-                raise
-            if (pause := next(pauses, None)) is None:
-                raise unreadable(path, error) from None
-        time.sleep(pause)
+    try:
+        return patience().read("", read)
+    except OSError as error:
+        if error.errno in LASTING:
+            raise
+        raise unreadable(path, error) from None
+
+
+class _PatientFile(io.RawIOBase):
+    def __init__(self, file: io.FileIO) -> None:
+        self._file = file
+
+    def readinto(self, room: memoryview) -> int | None:  # type: ignore[override]
+        return patiently(self._file.name, lambda: self._file.readinto(room))
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = 0) -> int:
+        return self._file.seek(offset, whence)
+
+    def fileno(self) -> int:
+        return self._file.fileno()
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+def opened(path: str | os.PathLike[str]) -> io.BufferedReader:
+    """A file that is opened and read `patiently`."""
+    return io.BufferedReader(_PatientFile(patiently(path, lambda: open(path, "rb", 0))))
+
+
+def contents(path: str | os.PathLike[str]) -> bytes:
+    return patiently(path, Path(path).read_bytes)
 
 
 def has_failures() -> bool:

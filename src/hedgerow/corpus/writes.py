@@ -34,7 +34,7 @@ from hedgerow.corpus.linking import Linker, with_links
 from hedgerow.corpus.mirror import Mirror
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
-from hedgerow.corpus.paths import ids_of
+from hedgerow.corpus.paths import ids_of, other_ids
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound, SourceChanged
@@ -105,7 +105,7 @@ def import_corpus(
     paths = [os.fspath(each) for each in ([path] if isinstance(path, str | os.PathLike) else path)]
     with (
         Mirror(lambda: links.places(store.session), mirroring.copy) as mirror,
-        versions.noting(),
+        versions.noting(store.session.timeout),
         shelf.keeping(),
     ):
         linker = Linker(mirror) if link else None
@@ -227,26 +227,30 @@ def attach_file(
     An unknown id or a conflict is raised, and its batch is not written. It is safe to run again.
     """
     branch = store.branch(into)
-    held = Held(store, into, f"{producer}/")
-    corpus = Corpus(path, Options(**options, audio=False), held, Naming(), keys=True, corrects=replace)
-    report = corpus.settle()
-    if not report.columns and report.total == 0:
-        raise InvalidInput("there are no keys to attach: the file has no rows")
-    tally = Tally(report, on_problem, on_progress)
-    for batch in _batches(corpus.repeats.agreeing(corpus, held, by_column=True), tally):
-        for table in _by_columns(batch):
-            try:
-                commit = branch.attach(producer, table, replace=replace, message=message)
-            except NotFound:
-                if not any(map(is_audio_file, table["id"].to_pylist())):
-                    raise
-                ids = ids_of(
-                    table, store.snapshot(into), options.get("id_prefix", ""), options.get("strip_path", "")
-                )
-                table = table.set_column(0, "id", pa.array(ids, pa.string()))
-                commit = branch.attach(producer, table, replace=replace, message=message)
-            _count(tally, [commit], len(table), commit.added)
-    _account(corpus, tally, wants_clips=False)
+    held, settings = Held(store, into, f"{producer}/"), Options(**options, audio=False)
+
+    def attach(table: pa.Table) -> Commit:
+        try:
+            return branch.attach(producer, table, replace=replace, message=message)
+        except NotFound as error:
+            if not any(map(is_audio_file, table["id"].to_pylist())):
+                error.args = (f"{error}{other_ids(table, held, settings.id_prefix)}",)
+                raise
+        ids = ids_of(table, store.snapshot(into), settings.id_prefix, settings.strip_path)
+        table = table.set_column(0, "id", pa.array(ids, pa.string()))
+        return branch.attach(producer, table, replace=replace, message=message)
+
+    with versions.noting(store.session.timeout):
+        corpus = Corpus(path, settings, held, Naming(), keys=True, corrects=replace)
+        report = corpus.settle()
+        if not report.columns and report.total == 0:
+            raise InvalidInput("there are no keys to attach: the file has no rows")
+        tally = Tally(report, on_problem, on_progress)
+        for batch in _batches(corpus.repeats.agreeing(corpus, held, by_column=True), tally):
+            for table in _by_columns(batch):
+                commit = attach(table)
+                _count(tally, [commit], len(table), commit.added)
+        _account(corpus, tally, wants_clips=False)
     return report
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Checked, Commit, Finding
 from hedgerow.client.links.fetching import Unread, fetch, listed
+from hedgerow.client.links.patience import Patience
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session
 from hedgerow.errors import NotFound, SourceChanged, Unavailable
@@ -66,11 +67,12 @@ def absorb(
     progress: Callable[[int], object] = lambda _: None,
 ) -> Absorbed:
     """A clip that cannot be had does not stop the others. `progress` gets the bytes of each batch."""
+    patience = Patience(session.timeout)
 
     def store(batch: list[Unread]) -> tuple[list[int], list[SourceChanged]]:
         is_safe = session.fetch(Secure(), pa.table({"link": [it.link for it in batch]}))["is_safe"]
         batch = [it for it, stays in zip(batch, is_safe.to_pylist(), strict=True) if not stays]
-        found = fetch(batch) if batch else []
+        found = fetch(batch, patience) if batch else []
         good = [(it.link, data) for it, data in zip(batch, found, strict=True) if isinstance(data, bytes)]
         send(session, good)
         return [len(data) for _, data in good], _failures(found)
@@ -109,6 +111,7 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
     if not (commit.unchanged or request.replace or request.restore) or LINK not in rows.column_names:
         return set()
     given, dead = {id: at for at, id in enumerate(rows["id"].to_pylist())}, set[str]()
+    patience = Patience(session.timeout)
 
     def has_moved(old: Unread) -> bool:
         new = rows[LINK][at := given[old.id]].as_py()  # It has no key yet.
@@ -118,7 +121,9 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
     for batch in unabsorbed_among(session, rows["id"], commit.id):
         if older := list(filter(has_moved, batch)):
             dead.update(
-                it.id for it, data in zip(older, fetch(older), strict=True) if not isinstance(data, bytes)
+                it.id
+                for it, data in zip(older, fetch(older, patience), strict=True)
+                if not isinstance(data, bytes)
             )
     if dead:
         stored = rows.filter([id in dead for id in rows["id"].to_pylist()]).drop_columns(LINK)
@@ -128,15 +133,16 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
 
 def check(session: Session, report: Checked) -> Checked:
     """Reads the source of each clip that any commit shows, and adds to the report."""
+    patience = Patience(session.timeout)
     try:
         failed = [np.zeros(0, np.int64)]
-        for addresses, failures in _read_sources(_unread_anywhere(session, report=report)):
+        for addresses, failures in _read_sources(_unread_anywhere(session, report=report), patience):
             report.linked += len(addresses)
             failed.append(addresses[list(failures)])
         left = np.sort(np.concatenate(failed))
         for head in _heads(session) if len(left) else ():
             with suppress(NotFound):  # Its branch was deleted and collected meanwhile.
-                left = _report_shown(session, head, left, report) if len(left) else left
+                left = _report_shown(session, head, left, report, patience) if len(left) else left
         report.changed_in_history = len(left)
     except Unavailable as error:
         if not (report.missing or report.damaged):
@@ -159,17 +165,19 @@ def _failures(found: Iterable[bytes | SourceChanged]) -> list[SourceChanged]:
     return [each for each in found if isinstance(each, SourceChanged)]
 
 
-def _read_sources(pages: Iterable[pa.Table]) -> Iterator[tuple[I64, dict[int, SourceChanged]]]:
+def _read_sources(
+    pages: Iterable[pa.Table], patience: Patience
+) -> Iterator[tuple[I64, dict[int, SourceChanged]]]:
     """The addresses of each batch, and its failures by their indexes."""
 
     def read(batch: pa.Table) -> tuple[I64, dict[int, SourceChanged]]:
-        found = enumerate(fetch(listed(batch["unread"])))
+        found = enumerate(fetch(listed(batch["unread"]), patience))
         return batch["address"].to_numpy(), {at: it for at, it in found if isinstance(it, SourceChanged)}
 
     return prefetch(read, _batches(pages), _BATCHES_AT_ONCE)
 
 
-def _report_shown(session: Session, head: str, failed: I64, report: Checked) -> I64:
+def _report_shown(session: Session, head: str, failed: I64, report: Checked, patience: Patience) -> I64:
     """Reports those of these ascending addresses that the commit shows, and returns the others.
 
     Their sources are tried again, since the errors of a whole corpus would not have fitted in memory.
@@ -180,7 +188,7 @@ def _report_shown(session: Session, head: str, failed: I64, report: Checked) -> 
             failed.searchsorted(ranges["start"]), failed.searchsorted(ranges["stop"]), strict=True
         ):
             is_shown[start:stop] = True
-    for _, failures in _read_sources(_unread_at(session, head, failed[is_shown])):
+    for _, failures in _read_sources(_unread_at(session, head, failed[is_shown]), patience):
         report.changed_sources += len(failures)
         room = max(_MOST_FINDINGS - len(report.findings), 0)
         report.findings += [Finding("source", each.place, str(each)) for each in failures.values()][:room]

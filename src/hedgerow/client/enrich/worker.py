@@ -27,6 +27,7 @@ from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
 from hedgerow.client.links.fetching import fetch, listed
+from hedgerow.client.links.patience import Patience
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading import stale
 from hedgerow.client.session import Session
@@ -220,7 +221,8 @@ class _Worker:
         dead = []
         if LINK in found.column_names:
             linked = found.filter(found[LINK].is_valid())
-            fetched = zip(linked[ADDRESS].to_pylist(), fetch(listed(linked[LINK])), strict=True)
+            clips = fetch(listed(linked[LINK]), Patience(self._session.timeout))
+            fetched = zip(linked[ADDRESS].to_pylist(), clips, strict=True)
             dead = sorted(address for address, each in fetched if isinstance(each, SourceChanged))
         others = np.setdiff1d(found[ADDRESS].to_numpy(), dead)
         todo = [*([Samples.of(others)] if len(others) else []), *filter(None, [gaps.rest])]

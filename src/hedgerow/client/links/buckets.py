@@ -3,49 +3,36 @@
 obstore would hang in a forked process, such as a loader's worker. See `journal/links.md`.
 """
 
-import configparser
 import http.client
 import os
 import re
 import ssl
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import cache
-from urllib.parse import quote, unquote_plus, urlencode, urlsplit
+from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
+from hedgerow.client.links import aws_settings
+from hedgerow.client.links.patience import Patience, busy
 from hedgerow.storage.s3_signing import signed_get
 
 SCHEME = "s3://"
-_PAUSES_SECONDS = 0, 0.1, 0.5, 2, 5
-_SILENT_SECONDS = 30
+_SILENT_SECONDS = 1, 30
+"""The least and the most that one try waits for a byte."""
 _PASSING = 408, 429, 500, 502, 503, 504
+_PASSING_CODES = "RequestTimeout", "SlowDown"
 _ERRORS = {403: PermissionError, 404: FileNotFoundError}
 _LISTING_ENDS = re.compile(rb"(</(\w+:)?List\w+|<List\w+[^<>]*/)>\s*$")
-_KEYS = "aws_access_key_id", "aws_secret_access_key", "aws_session_token"
 _Answered = tuple[http.client.HTTPResponse, bytes]
 
 
 class Bucket:
     """Its methods raise `OSError`. It takes the settings as they are now, so a new one has renewed credentials."""
 
-    def __init__(self, name: str) -> None:
-        get = os.environ.get
-        self._region = get("AWS_REGION") or get("AWS_DEFAULT_REGION") or "us-east-1"
-        given = get("AWS_ENDPOINT_URL_S3") or get("AWS_ENDPOINT_URL") or get("AWS_ENDPOINT")
-        try:
-            self._url = urlsplit(given or f"https://s3.{self._region}.amazonaws.com")
-        except ValueError:
-            raise OSError("AWS_ENDPOINT_URL is no URL") from None
-        if self._url.scheme not in ("http", "https"):
-            raise OSError("AWS_ENDPOINT_URL must start with https:// or http://")
-        self._path, self._credentials = f"{self._url.path.rstrip('/')}/{quote(name)}", _credentials()
-        # The error of a malformed header would quote it.
-        if re.search("[^ -~]", "".join([self._region, *self._url[1:3], *self._credentials[::2]])):
-            raise OSError(
-                "AWS_REGION, AWS_ENDPOINT_URL or a credential has a character that is not plain ASCII"
-            )
+    def __init__(self, name: str, patience: Patience) -> None:
+        self._url, self._region, self._credentials, self._ca_file = aws_settings.current()
+        self._path, self._patience = f"{self._url.path.rstrip('/')}/{quote(name)}", patience
 
     def read(self, key: str, offset: int, size: int, check: Callable[[str], object] = str) -> bytes:
         """Less, if the object ends. `check` is given the ETag of what was read, which may be empty."""
@@ -89,37 +76,38 @@ class Bucket:
 
     def _get(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
         """Only a listing has a query. Its status may be sent before it fails."""
-        pauses = iter(_PAUSES_SECONDS)
-        while True:
-            try:
-                answer, body = self._try(path, query, headers)
-            except (OSError, http.client.HTTPException) as error:
-                failure = f"{self._url.netloc} does not answer ({error})"
-            else:
-                if answer.status in (200, 206) and (not query or _LISTING_ENDS.search(body[-200:])):
-                    return answer, body
-                if answer.status == 416 and not query:  # It ends before the range.
-                    return answer, b""
-                code = re.search(rb"<Code>(\w+)</Code>", body)
-                failure = (
-                    f"{self._url.netloc} answers {answer.status} {code[1].decode() if code else ''}".strip()
-                )
-                if answer.status in (301, 400, 401, 403):
-                    failure += ": check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION"
-                if answer.status == 200:
-                    failure += ", which is no listing"
-                elif answer.status not in _PASSING:
-                    raise _ERRORS.get(answer.status, OSError)(failure)
-            if (pause := next(pauses, None)) is None:
-                raise OSError(failure)
-            time.sleep(pause)
+        return self._patience.read(self._path, lambda: self._get_once(path, query, headers))
+
+    def _get_once(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
+        try:
+            answer, body = self._try(path, query, headers)
+        except ssl.SSLCertVerificationError as error:
+            raise OSError(f"{self._url.netloc} is not trusted ({error}): see AWS_CA_BUNDLE") from None
+        except (OSError, http.client.HTTPException) as error:
+            raise busy(f"{self._url.netloc} does not answer ({error})") from None
+        if answer.status in (200, 206) and (not query or _LISTING_ENDS.search(body[-200:])):
+            return answer, body
+        if answer.status == 416 and not query:  # It ends before the range.
+            return answer, b""
+        code = found[1].decode() if (found := re.search(rb"<Code>(\w+)</Code>", body)) else ""
+        failure = f"{self._url.netloc} answers {answer.status} {code}".strip()
+        if answer.status == 200:
+            raise busy(f"{failure}, which is no listing")
+        if answer.status in _PASSING or code in _PASSING_CODES:
+            raise busy(failure)
+        if answer.status in (301, 400, 401, 403):
+            failure += ": check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION, or the profile's"
+        raise _ERRORS.get(answer.status, OSError)(failure)
 
     def _try(self, path: str, query: str, headers: dict[str, str]) -> _Answered:
         idle = _idle(os.getpid(), *self._url[:2])
         try:
             connection = idle.pop()
         except IndexError:
-            connection = _connect(*self._url[:2])
+            connection = _connect(*self._url[:2], self._ca_file)
+        connection.timeout = max(_SILENT_SECONDS[0], min(self._patience.timeout, _SILENT_SECONDS[1]))
+        if connection.sock:
+            connection.sock.settimeout(connection.timeout)
         if self._credentials:
             headers = headers | signed_get(self._url.netloc, path, query, self._region, *self._credentials)
         try:
@@ -138,11 +126,10 @@ def _tag(etag: str) -> str:
     return etag.removeprefix("W/").strip('"')
 
 
-def _connect(scheme: str, host: str) -> http.client.HTTPConnection:
+def _connect(scheme: str, host: str, ca_file: str | None) -> http.client.HTTPConnection:
     if scheme == "http":
-        return http.client.HTTPConnection(host, timeout=_SILENT_SECONDS)
-    trust = _trust(os.environ.get("AWS_CA_BUNDLE"))
-    return http.client.HTTPSConnection(host, timeout=_SILENT_SECONDS, context=trust)
+        return http.client.HTTPConnection(host)
+    return http.client.HTTPSConnection(host, context=_trust(ca_file))
 
 
 @cache
@@ -154,21 +141,3 @@ def _trust(ca_file: str | None) -> ssl.SSLContext:
 def _idle(pid: int, scheme: str, host: str) -> deque[http.client.HTTPConnection]:
     """A fork needs its own connections."""
     return deque()
-
-
-def _credentials() -> list[str]:
-    """From the environment, or else from AWS's file. No address is ever asked for them."""
-    if os.environ.get("AWS_SKIP_SIGNATURE") == "true":
-        return []
-    found = [os.environ.get(name.upper(), "").strip() for name in _KEYS]
-    if not found[0]:
-        file = configparser.RawConfigParser()
-        path = os.path.expanduser(os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"))
-        try:
-            file.read(path)
-        except (configparser.Error, ValueError):  # The parser's message could quote the secret.
-            raise OSError(f"{path} is not a file of credentials") from None
-        found = [file.get(os.environ.get("AWS_PROFILE", "default"), name, fallback="") for name in _KEYS]
-    if not (found[0] and found[1]):
-        raise OSError("there are no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-    return found

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +11,11 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.client.links import sources
+from hedgerow.client.links.patience import Patience
 from hedgerow.errors import InvalidInput, SourceChanged
 from hedgerow.format import payloads
 from hedgerow.format.links import LINK, Link, unread_bytes
+from hedgerow.util.giving_up import Interest
 from hedgerow.util.threads import Pool
 from hedgerow.values.layout import TOO_LARGE
 
@@ -34,7 +36,7 @@ def listed(column: pa.ChunkedArray) -> list[Unread]:
     return list(map(Unread, *(each.to_pylist() for each in column.drop_null().flatten())))
 
 
-def filled(answer: pa.Table) -> pa.Table:
+def filled(answer: pa.Table, timeout: float) -> pa.Table:
     """Raises `SourceChanged`."""
     ends = np.append(0, np.cumsum(unread_bytes(answer)))
     if ends[-1] > _MOST_BYTES:
@@ -47,7 +49,7 @@ def filled(answer: pa.Table) -> pa.Table:
             raise found
         room[starts[at] : starts[at] + len(found)] = np.frombuffer(found, np.uint8)
 
-    _fetch_each(listed(answer[LINK]), put)
+    _fetch_each(listed(answer[LINK]), put, Patience(timeout))
     buffers = [is_linked.buffers()[1], pa.py_buffer(ends.astype(np.int32)), data]
     column = pa.Array.from_buffers(pa.binary(), len(answer), buffers)
     if answer["payload"].null_count < len(answer):
@@ -56,15 +58,18 @@ def filled(answer: pa.Table) -> pa.Table:
     return answer.set_column(at, "payload", values.canonical(column)).drop_columns(LINK)
 
 
-def fetch(wanted: Sequence[Unread]) -> list[bytes | SourceChanged]:
+def fetch(wanted: Sequence[Unread], patience: Patience) -> list[bytes | SourceChanged]:
     """Each payload, or why it cannot be had."""
     found: list[bytes | SourceChanged] = [b""] * len(wanted)
-    _fetch_each(wanted, found.__setitem__)
+    _fetch_each(wanted, found.__setitem__, patience)
     return found
 
 
-def _fetch_each(wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChanged], None]) -> None:
-    reader, todo = cache(sources.reader), iter(list(enumerate(wanted)))
+def _fetch_each(
+    wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChanged], None], patience: Patience
+) -> None:
+    reader, todo = cache(partial(sources.reader, patience=patience)), iter(list(enumerate(wanted)))
+    interest = Interest()
 
     def work() -> None:
         try:
@@ -74,9 +79,11 @@ def _fetch_each(wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChan
             list(todo)  # After a failure, the other lanes start nothing more.
 
     try:
-        for lane in [_threads(os.getpid()).submit(work) for _ in range(min(READS_AT_ONCE, len(wanted)))]:
+        pool = _threads(os.getpid())
+        for lane in [pool.submit(interest.bound(work)) for _ in range(min(READS_AT_ONCE, len(wanted)))]:
             lane.result()
     finally:
+        interest.give_up()
         list(todo)
 
 

@@ -8,6 +8,7 @@ from functools import partial
 from typing import TypeAlias
 
 from hedgerow.client.links.buckets import SCHEME, Bucket
+from hedgerow.client.links.patience import Patience
 from hedgerow.format.links import stays_inside
 
 Read: TypeAlias = Callable[[str, int, int], bytes]
@@ -15,11 +16,11 @@ Read: TypeAlias = Callable[[str, int, int], bytes]
 _FOLDER = getattr(os, "O_PATH", os.O_RDONLY) | os.O_DIRECTORY
 
 
-def reader(root: str) -> Read:
+def reader(root: str, patience: Patience) -> Read:
     if not root.startswith(SCHEME):
-        return partial(_read_file, root)
+        return lambda *place: patience.read(root, partial(_read_file, root, *place))
     name, _, prefix = f"{root}/".removeprefix(SCHEME).partition("/")
-    bucket = Bucket(name)
+    bucket = Bucket(name, patience)
     return lambda path, offset, size: bucket.read(prefix + path, offset, size)
 
 

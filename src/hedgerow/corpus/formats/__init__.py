@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import pyarrow as pa
 
 from hedgerow.corpus.formats import (
+    arrow,
     delimited,
     fairseq,
     folder,
@@ -43,6 +44,7 @@ FORMATS = {
     "kaldi": Format(kaldi.read, ()),
     "webdataset": Format(webdataset.read, TARS, takes_id_column=True),
     "parquet": Format(parquet.read, (".parquet",), takes_id_column=True),
+    "arrow": Format(arrow.read, arrow.SUFFIXES, takes_id_column=True),
     "fleurs": Format(delimited.read_fleurs, TABLES, untyped=True),
     "ljspeech": Format(delimited.read_ljspeech, TABLES, untyped=True),
     "librispeech": Format(transcripts.read_list, (".trans.txt", ".trans.tsv")),

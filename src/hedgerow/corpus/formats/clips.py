@@ -11,7 +11,7 @@ from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
-from hedgerow.corpus import mirror, text, tree
+from hedgerow.corpus import mirror, text, tree, versions
 from hedgerow.corpus.formats.tars import Member, Tar, first_names
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
@@ -255,7 +255,7 @@ def _words(clip: _Clip) -> set[str]:
 
 def _has_audio(folder: str) -> bool:
     try:
-        with os.scandir(folder or "/") as entries:
+        with versions.patiently(folder, lambda: os.scandir(folder or "/")) as entries:
             return any(is_audio_file(entry.name) for entry in entries)
     except OSError:
         return False

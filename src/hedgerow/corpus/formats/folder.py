@@ -9,7 +9,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text, tree
+from hedgerow.corpus import text, tree, versions
 from hedgerow.corpus.formats.webdataset import add_field
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow, Item, Options, Problem, Reading, Row
@@ -209,9 +209,32 @@ def _read_folder(
 
 def _description(sidecars: dict[str, str]) -> dict[str, Any]:
     record: dict[str, Any] = {}
-    for name, field in sidecars.items():
-        add_field(record, field, Path(name).read_bytes())
+    givers: dict[str, str] = {}
+    for file in sorted(sidecars, key=lambda file: sidecars[file] != "json"):
+        own: dict[str, Any] = {}
+        add_field(own, sidecars[file], versions.contents(file))
+        for name, value in own.items():
+            first, giver = record.setdefault(name, value), givers.setdefault(name, file)
+            if (
+                giver != file
+                and first != value
+                and not (sidecars[giver] == "json" and _is_in_lines(first, value))
+            ):
+                raise BadRow(
+                    f"{giver} and {file} give it two values for {name!r}; mend one, or leave it out with --skip"
+                )
     return record
+
+
+def _is_in_lines(whole: object, lines: object) -> bool:
+    """Whether two texts differ only by line breaks and the spaces beside them, as Whisper's JSON and text do."""
+    if not (isinstance(whole, str) and isinstance(lines, str)):
+        return False
+    for line in map(str.strip, lines.split("\n")):
+        if not (whole := whole.lstrip()).startswith(line):
+            return False
+        whole = whole[len(line) :]
+    return not whole.strip()
 
 
 def _orphans(base: str, described: set[str], others: list[str], reading: Reading) -> Iterator[Problem]:

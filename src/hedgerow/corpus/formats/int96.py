@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.corpus import versions
 from hedgerow.corpus.chunks import CHUNK_ROWS
 from hedgerow.corpus.model import Options
 from hedgerow.errors import InvalidInput
@@ -21,7 +22,8 @@ def unit_of(path: Path, options: Options) -> str:
     import pyarrow.parquet as pq
 
     distant = fine = ""
-    schema = pq.read_metadata(path).schema
+    with versions.opened(path) as stored:
+        schema = pq.read_metadata(stored).schema
     for at, leaf in enumerate(map(schema.column, range(len(schema)))):
         name = leaf.path if leaf.path == leaf.name else leaf.path.partition(".")[0]
         if leaf.physical_type != "INT96" or options.types.get(name) == "skip":
@@ -40,7 +42,10 @@ def unit_of(path: Path, options: Options) -> str:
 def _ticks(path: Path, leaf: int, unit: str) -> Iterator[I64]:
     import pyarrow.parquet as pq
 
-    with pq.ParquetFile(path, buffer_size=1 << 20, coerce_int96_timestamp_unit=unit) as file:
+    with (
+        versions.opened(path) as stored,
+        pq.ParquetFile(stored, buffer_size=1 << 20, coerce_int96_timestamp_unit=unit) as file,
+    ):
         for batch in file.reader.iter_batches(CHUNK_ROWS, range(file.num_row_groups), [leaf], False):
             column = batch[0]
             while column.type.num_fields:

@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text, tree
+from hedgerow.corpus import text, tree, versions
 from hedgerow.corpus.formats.jsonl import rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
@@ -95,7 +95,7 @@ def _read_text(file: Recording, reading: Reading) -> str:
     if not reading.owns(file):
         raise BadRow(f"its text_filepath is hidden, or outside the corpus's folder and --audio-root: {file}")
     try:
-        return text.decode(Path(file).read_bytes()).rstrip("\r\n")
+        return text.decode(versions.contents(file)).rstrip("\r\n")
     except (OSError, ValueError) as error:
         raise BadRow(f"its text_filepath cannot be read: {error}") from None
 

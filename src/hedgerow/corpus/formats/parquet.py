@@ -10,12 +10,13 @@ from contextlib import suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
+from hedgerow.corpus import versions
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
 from hedgerow.corpus.formats import int96
 from hedgerow.corpus.formats.clips import Finder
@@ -31,46 +32,62 @@ _BYTES = (pa.binary(), pa.large_binary(), pa.binary_view())
 _MEASURED_CHUNKS = 16
 
 
+class Batches(Protocol):
+    def __call__(self, names: list[str], rows: int = 0) -> Iterator[pa.RecordBatch]:
+        """These columns of a file, so many rows at a time, or else as many as suit a chunk."""
+
+
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     import pyarrow.parquet as pq  # slow to load, and most imports do not need it
 
-    with path.open("rb") as start:
-        refuse_packed(path, start.read(START_BYTES))
-    with pq.ParquetFile(
-        path,
-        buffer_size=1 << 20,
-        pre_buffer=False,
-        page_checksum_verification=True,
-        coerce_int96_timestamp_unit=int96.unit_of(path, reading.options),
-    ) as file:
-        schema = file.schema_arrow
-        for name in (name for name, count in Counter(schema.names).items() if count > 1):
-            raise InvalidInput(f"{path}: two columns are named {name!r}; drop or rename one")
-        stamp = Stamp.decode((schema.metadata or {}).get(b"hedgerow"))
-        if stamp and _is_as_exported(schema, stamp, reading):
-            yield from _exported(file, stamp, path, reading)
-            return
-        names = [name for name in schema.names if not name.startswith("__index_level_")]
-        ranges = _named_ranges(schema, file.metadata.num_rows)
-        first_values = {**_first_values(file, names), **{name: each[0] for name, each in ranges.items()}}
-        require_columns(first_values, path, reading)
-        roles = Roles(first_values, path, reading, Finder([path.parent], path, reading))
-        embedded = _embedded_audio(schema, roles, reading)
-        roles.embedded = embedded
-        if embedded and not reading.wants_audio_in(path):  # leave the bytes on disk
-            place = names.index(str(roles.audio))
-            kind = schema.field(roles.audio).type
-            names[place : place + 1] = [f"{roles.audio}.{name}" for name in _beside_bytes(kind)]
-            names = names or [str(roles.audio)]  # there is nothing else to count its rows by
-        features = _features(schema)
-        for lines, batch in _batches(file, path, names):
-            columns = {
-                name: _plain(_with_names(batch[name], features.get(name))) for name in batch.schema.names
-            }
-            columns |= {
-                name: pa.array(each[lines.start - 1 : lines.stop - 1]) for name, each in ranges.items()
-            }
-            yield from _chunk(columns, lines, path, roles, embedded)
+    with versions.opened(path) as stored:
+        refuse_packed(path, stored.peek(START_BYTES))
+        file = pq.ParquetFile(
+            stored,
+            buffer_size=1 << 20,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit=int96.unit_of(path, reading.options),
+        )
+
+        def batches(names: list[str], rows: int = 0) -> Iterator[pa.RecordBatch]:
+            yield from file.iter_batches(
+                rows or _batch_rows(file, path, names), columns=names, use_threads=False
+            )
+
+        yield from read_columns(file.schema_arrow, file.metadata.num_rows, batches, path, reading)
+
+
+def read_columns(
+    schema: pa.Schema, rows: int, batches: Batches, path: Path, reading: Reading
+) -> Iterator[Item]:
+    """The rows of a file that has this schema. Their number matters only if pandas wrote it."""
+    for name in (name for name, count in Counter(schema.names).items() if count > 1):
+        raise InvalidInput(f"{path}: two columns are named {name!r}; drop or rename one")
+    stamp = Stamp.decode((schema.metadata or {}).get(b"hedgerow"))
+    if stamp and _is_as_exported(schema, stamp, reading):
+        yield from _exported(schema, batches, stamp, path, reading)
+        return
+    names = [name for name in schema.names if not name.startswith("__index_level_")]
+    ranges = _named_ranges(schema, rows)
+    first_values = {
+        **_first_values(schema, batches, names),
+        **{name: each[0] for name, each in ranges.items()},
+    }
+    require_columns(first_values, path, reading)
+    roles = Roles(first_values, path, reading, Finder([path.parent], path, reading))
+    embedded = _embedded_audio(schema, roles, reading)
+    roles.embedded = embedded
+    if embedded and not reading.wants_audio_in(path):  # leave the bytes on disk
+        place = names.index(str(roles.audio))
+        kind = schema.field(roles.audio).type
+        names[place : place + 1] = [f"{roles.audio}.{name}" for name in _beside_bytes(kind)]
+        names = names or [str(roles.audio)]  # there is nothing else to count its rows by
+    features = _features(schema)
+    for lines, batch in _numbered(batches(names)):
+        columns = {name: _plain(_with_names(batch[name], features.get(name))) for name in batch.schema.names}
+        columns |= {name: pa.array(each[lines.start - 1 : lines.stop - 1]) for name, each in ranges.items()}
+        yield from _chunk(columns, lines, path, roles, embedded)
 
 
 def _named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:
@@ -86,12 +103,16 @@ def _named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:
     }
 
 
-def _batches(file: Any, path: Path, names: list[str]) -> Iterator[tuple[range, pa.RecordBatch]]:
+def _batch_rows(file: Any, path: Path, names: list[str]) -> int:
     groups = map(file.metadata.row_group, range(file.num_row_groups))
     row_bytes = max((group.total_byte_size // max(1, group.num_rows) for group in groups), default=0)
     row_bytes = max(1, row_bytes, _widest_row(path, file.metadata, names) // 4)  # few rows are the widest
-    batch_rows, first = max(1, min(CHUNK_ROWS, CHUNK_BYTES // row_bytes)), 1
-    for batch in file.iter_batches(batch_rows, columns=names, use_threads=False):
+    return max(1, min(CHUNK_ROWS, CHUNK_BYTES // row_bytes))
+
+
+def _numbered(batches: Iterator[pa.RecordBatch]) -> Iterator[tuple[range, pa.RecordBatch]]:
+    first = 1
+    for batch in batches:
         yield range(first, first := first + len(batch)), batch
 
 
@@ -104,8 +125,9 @@ def _widest_row(path: Path, metadata: Any, names: list[str]) -> int:
         at for at in range(metadata.num_columns) if f"{metadata.schema.column(at).path}.".startswith(starts)
     ]
     leaves = [metadata.schema.column(at).path for at in places]
-    opened = partial(pq.ParquetFile, path, metadata=metadata, buffer_size=1 << 20)
-    with opened(read_dictionary=leaves) as file, opened() as plain:
+    with versions.opened(path) as stored:
+        opened = partial(pq.ParquetFile, stored, metadata=metadata, buffer_size=1 << 20, pre_buffer=False)
+        file, plain = opened(read_dictionary=leaves), opened()
         for number, group in enumerate(map(metadata.row_group, range(metadata.num_row_groups))):
             size = 0
             for at in places if group.num_rows else ():
@@ -147,25 +169,25 @@ def _is_as_exported(schema: pa.Schema, stamp: Stamp, reading: Reading) -> bool:
     return not chosen and is_audio and written <= set(schema.names)
 
 
-def _has_own_text(file: Any, stamp: Stamp, path: Path, names: list[str]) -> bool:
+def _has_own_text(schema: pa.Schema, batches: Batches, stamp: Stamp, names: list[str]) -> bool:
     """Whether a column `text` was added or edited. One that the export made is a copy of another."""
-    if "text" in names or "text" not in file.schema_arrow.names:
+    if "text" in names or "text" not in schema.names:
         return False
     alike = ["id", *(stamp.written(name) for name, kind in stamp.types.items() if kind == pa.string())]
-    for _, batch in _batches(file, path, [*alike, "text"]):
+    for batch in batches([*alike, "text"]):
         alike = [name for name in alike if batch[name].to_pylist() == batch["text"].to_pylist()]
     return not alike
 
 
-def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator[Chunk]:
+def _exported(
+    schema: pa.Schema, batches: Batches, stamp: Stamp, path: Path, reading: Reading
+) -> Iterator[Chunk]:
     stamp.settle(reading)
     names = ["id", *map(stamp.written, stamp.types)]
-    audio = next(
-        (name for name in ("payload", "audio") if name in file.schema_arrow.names and name not in names), None
-    )
+    audio = next((name for name in ("payload", "audio") if name in schema.names and name not in names), None)
     wanted = [audio] if audio and reading.wants_audio_in(path) else []
-    added = ["text"] if _has_own_text(file, stamp, path, names) else []
-    for lines, batch in _batches(file, path, names + added + wanted):
+    added = ["text"] if _has_own_text(schema, batches, stamp, names) else []
+    for lines, batch in _numbered(batches(names + added + wanted)):
         columns = {name: _as_exported(batch[stamp.written(name)], kind) for name, kind in stamp.types.items()}
         if added and "text" in columns:
             raise InvalidInput(
@@ -220,11 +242,10 @@ def holds_audio(path: str) -> bool:
     return any(_has_field(field.type, "bytes") or field.name == "payload" for field in schema)
 
 
-def _first_values(file: Any, names: list[str]) -> Columns:
+def _first_values(schema: pa.Schema, batches: Batches, names: list[str]) -> Columns:
     """Enough to tell which column is the audio, without reading any."""
-    schema = file.schema_arrow
     texts = [name for name in names if schema.field(name).type in (pa.string(), pa.large_string())]
-    first = next(file.iter_batches(20, columns=texts, use_threads=False), None) if texts else None
+    first = next(batches(texts, 20), None) if texts else None
     columns = columns_of(names, first.to_pylist() if first else [])
     features = _features(schema)
     for name in names:

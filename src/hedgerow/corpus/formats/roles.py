@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +42,11 @@ _SPEECHBRAIN_OPTION = re.compile(r"\b(start|stop):(\d+)")
 
 def segment_id(name: str, start: float, duration: float | None) -> str:
     return f"{name}@{start}" if duration is None else f"{name}@{start}+{duration}"
+
+
+def _part_id(name: str, part: Timed) -> str:
+    start, stated = part.start.value, part.duration
+    return segment_id(name, start, stated.value if stated else part.end and round(part.end.value - start, 9))
 
 
 def is_metadata(path: Path) -> bool:
@@ -115,8 +121,8 @@ def _is_beside(value: Any, path: Path) -> bool:
 
 def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     """The id, or else the column that names the audio file."""
-    if reading.options.id_column:
-        return chosen_column(columns, reading.options.id_column)
+    if chosen := reading.by_path.get(str(path), reading.options.id_column):
+        return chosen_column(columns, chosen)
     preferred = ["file_name"] if is_metadata(path) else []
     if found := find_column(columns, [*preferred, *ID_COLUMNS]):
         return found
@@ -159,19 +165,24 @@ class Roles:
             reading.id_columns.add((str(path), folded(self.id)))
         if self.id and not reading.options.id_column and not reading.keys:
             reading.guessed_ids[str(path)] = self.id, self.audio
-        times = TimeColumns(columns if self.audio or self._by_id else {}, reading)
+        self._by_path = str(path) in reading.by_path
+        timed = columns if self.audio or self._by_id or self._by_path else {}
+        times = TimeColumns(timed, replace(reading, notes={}) if self._by_path else reading)
         self.times = times if times.start else None
         self._options = f"{self.audio}_opts" if f"{self.audio}_opts" in columns else None
         # Audio folders repeat their file names from one split to the next.
         folder = path.parent.relative_to(reading.root).as_posix()
         self.folder = "" if folder == "." else f"{folder}/"
-        self._prefix = self.folder if is_metadata(path) and self.id == self.audio else ""
+        self._prefix = self.folder if is_metadata(path) and (self.id == self.audio or self._by_path) else ""
 
     def row(self, record: dict[str, Any], line: int, recording: Recording | None = None) -> Row:
         """Takes the id out of the record. `recording` stands in for the file that it names."""
         if self.id is None:
             raise BadRow("it has no id")
         sample = as_id(_file_in(record[self.id]) if self.id == self.audio != "id" else record.pop(self.id))
+        if self._by_path:
+            part = self.times.audio(record, sample) if self.times and sample else None
+            sample = _part_id(sample, part) if isinstance(part, Timed) else sample
         audio: Audio = recording
         if self.audio or self._by_id:
             written = record.get(self.audio, sample) if self.audio else None
@@ -192,9 +203,7 @@ class Roles:
         # A clip that is embedded has a path of its own. Its id has only ever had `start` or `offset` added.
         is_own = self.embedded and not (self.times and self.times.names[0] in ("offset", "start"))
         if isinstance(audio, Timed) and self.id == self.audio and sample and not is_own:
-            start, stated = audio.start.value, audio.duration
-            duration = stated.value if stated else audio.end and round(audio.end.value - start, 9)
-            sample = segment_id(sample, start, duration)
+            sample = _part_id(sample, audio)
         return Row(sample and self._prefix + sample, record, audio, line)
 
 

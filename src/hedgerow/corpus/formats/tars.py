@@ -117,8 +117,8 @@ class Tar:
         self.comment: str | None = None  # known once `members` has begun
         tree.fetch(path)
         versions.stat(path)  # Its members' places hold only for this version.
-        self._file: IO[bytes] = path.open("rb")
-        self.compressed = os.pread(self._file.fileno(), 2, 0) == b"\x1f\x8b"
+        self._file: IO[bytes] = versions.opened(path)
+        self.compressed = self._bytes_at(0, 2) == b"\x1f\x8b"
         if self.compressed:
             with self._file as packed:
                 self._file = tempfile.TemporaryFile()  # noqa: SIM115 (closed by __exit__)
@@ -135,9 +135,12 @@ class Tar:
     def __exit__(self, *_: object) -> None:
         self._file.close()
 
+    def _bytes_at(self, offset: int, size: int) -> bytes:
+        return versions.patiently(self.path, lambda: os.pread(self._file.fileno(), size, offset))
+
     def members(self) -> Iterator[Member]:
         """Everything but folders. Where there is `damage`, it may have begun inside the last member."""
-        refuse_packed(self.path, os.pread(self._file.fileno(), START_BYTES, 0))
+        refuse_packed(self.path, self._bytes_at(0, START_BYTES))
         try:
             tar = tarfile.TarFile(
                 fileobj=self._file, errors="backslashreplace", encoding="utf-8", tarinfo=_Header
@@ -147,7 +150,7 @@ class Tar:
         self.comment = tar.pax_headers.get("comment")
         try:
             yield from _members(tar)
-            rest = os.pread(self._file.fileno(), _END_BYTES + tarfile.RECORDSIZE, tar.offset)
+            rest = self._bytes_at(tar.offset, _END_BYTES + tarfile.RECORDSIZE)
         except _DAMAGE:
             rest = b""
         versions.stat(self.path)
@@ -160,7 +163,7 @@ class Tar:
         if is_audio_file(member.name) and mirror.remote(self.path):
             data = mirror.read(str(self.path), member.offset, member.size)
         else:
-            data = os.pread(self._file.fileno(), member.size, member.offset)
+            data = self._bytes_at(member.offset, member.size)
         if len(data) < member.size:
             raise BadRow(f"{member.name} is cut short")
         return data

@@ -38,10 +38,18 @@ def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
         return False
     if is_named:
         return any(map(Finder([path.parent], path, reading).knows, keys))
-    if 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) <= len(entries):
+    has_words = 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries)
+    clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0]) if has_words else ()
+    if any(tree.stem(clip) in keys for clip in clips):
+        return True
+    # Its clips may lie elsewhere, as those of YODAS do. Prose has no such keys, and is spared a search of every tar.
+    is_text = has_words or (
+        _LIST_NAME.match(path.absolute().parent.name) and any(each[2] for each in entries)
+    )
+    if not is_text or len(keys) < len(entries) or not all(re.search(r"\d|\w[-_]\w", key) for key in keys):
         return False
-    clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0])
-    return any(tree.stem(clip) in keys for clip in clips)
+    knows = Finder([path.parent], path, reading).knows
+    return not knows(tree.stem(path.stem)) and 2 * sum(map(knows, keys)) > len(keys)
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:
