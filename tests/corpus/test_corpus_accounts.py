@@ -57,7 +57,7 @@ def test_a_file_is_known_however_its_path_is_written(lab):
         {"txt/s1/c1_said.txt": "Please call Stella."},
         {"wav/s1/c1.TextGrid": 'text = "hello"'},
         {"prompts.data": '( c1 "Hello there" )\n( c2 "Goodbye" )\n'},
-        {"transcript/all.txt": "c1 你好\nc2 再见\n"},
+        {"notes/all.txt": "c1 你好\nc2 再见\n"},
         {"said.json": '{"c1": "hello", "c2": "goodbye"}'},
         {"m.json": '// by hand\n{\n"a": {\n"wav": "c1.wav",\n"wrd": "hello"\n}\n}'},
         {"1-2.trans.txt": ""},
@@ -71,6 +71,11 @@ def test_clips_never_land_without_transcripts_that_are_there(lab, files):
         lab.load(files | {"wav/s1/c1.wav": "1", "wav/s1/c2.wav": "2"})
     assert lab.store.branches() == []
     assert len(lab.load({}, skip=[os.path.basename(name)])) == 2
+
+
+def test_a_list_in_a_folder_of_transcripts_is_read(lab):
+    rows = lab.load({"transcript/all.txt": "c1 你好\nc2 再见\n", "wav/s1/c1.wav": "1", "wav/s1/c2.wav": "2"})
+    assert {row["payload"]: row["text"] for row in rows.values()} == {b"1": "你好", b"2": "再见"}
 
 
 def test_checksums_and_a_readme_are_not_transcripts(lab):

@@ -58,7 +58,7 @@ def test_a_worker_that_loses_its_mount_costs_the_others_no_sample(tmp_path, n, m
 
     monkeypatch.setattr(Session, "exchange", on_its_host)
     monkeypatch.setattr(
-        worker, "fetch", lambda wanted: [SourceChanged("no mount", it.id, "") for it in wanted]
+        worker, "fetch", lambda wanted, _: [SourceChanged("no mount", it.id, "") for it in wanted]
     )
     with ThreadPoolExecutor(2) as pool:
         sound = pool.submit(lab.store.enrich, n.main, "p", ["k"], slow, batch_size=1)
