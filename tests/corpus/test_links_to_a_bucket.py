@@ -141,7 +141,7 @@ def test_a_reader_needs_credentials_of_its_own(lab, server, tmp_path, monkeypatc
 
 
 def test_what_cannot_fit_is_refused_at_once_unless_it_is_skipped(lab, monkeypatch):
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=10_000))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1 << 30, free=10_000))
     with pytest.raises(InvalidInput, match="no room"):
         lab.load({"a.wav": A, "models/last.bin": bytes(20_000)})
     assert lab.load({}, skip=["models", "corpus"]).linked == 1

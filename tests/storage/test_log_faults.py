@@ -38,7 +38,7 @@ def failing_reads(monkeypatch, fails):
         return pread(file, length, offset)
 
     monkeypatch.setattr(os, "pread", read)
-    monkeypatch.setattr(os, "preadv", lambda *_: 0)  # Nothing is cached.
+    monkeypatch.setattr("hedgerow.storage._at_hand.read_into", lambda *_: False)  # Nothing is cached.
 
 
 def test_a_failed_append_is_not_listed_as_a_copy(tmp_path, monkeypatch):
@@ -144,7 +144,7 @@ def test_a_bad_block_hides_no_record_that_lies_outside_it(tmp_path, monkeypatch,
     monkeypatch.setattr(listing, "LONGEST_TAIL", 0)
     with monkeypatch.context() as patched:
         patched.setattr(os, "pread", read)
-        patched.setattr(os, "preadv", lambda *_: 0)
+        patched.setattr("hedgerow.storage._at_hand.read_into", lambda *_: False)
         assert served(LoggedObjects(tmp_path), stored) == outside
     assert served(LoggedObjects(tmp_path), stored) == set(stored)
 

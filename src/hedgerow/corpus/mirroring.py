@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import io
-import shutil
 import tempfile
 from collections import deque
 from collections.abc import Collection
@@ -22,6 +21,7 @@ from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.links import stays_inside
+from hedgerow.storage.mounts import disk_usage
 
 _AT_ONCE = 16
 _STEP_BYTES = 8 << 20
@@ -65,7 +65,7 @@ def _make(mirror: Mirror, sizes: dict[str, int]) -> None:
 
 
 def _require_room(size_bytes: int) -> None:
-    if size_bytes and size_bytes > shutil.disk_usage(tempfile.gettempdir()).free:
+    if size_bytes and size_bytes > disk_usage(tempfile.gettempdir()).free:
         raise InvalidInput(
             f"the corpus has {size_bytes / 1e9:,.1f} GB of files that are neither audio nor plain tars, and TMPDIR has "
             "no room for them; import fewer at once, or use --skip"

@@ -16,6 +16,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
 
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.util import giving_up
 
 RECENT_FILES, RECENT_BYTES = 64, 1 << 30
@@ -110,10 +111,7 @@ class Shelf:
 
     def _tidy(self, key: Hashable, new: Copy) -> None:
         with self._lock:
-            if (
-                hash(key) in self._dropped
-                and self._kept_bytes + RECENT_BYTES < shutil.disk_usage(new.path).free
-            ):
+            if hash(key) in self._dropped and self._kept_bytes + RECENT_BYTES < disk_usage(new.path).free:
                 self._kept[key], self._kept_bytes = new, self._kept_bytes + new.size
             recent = self._recent
             while len(recent) > self._most or (

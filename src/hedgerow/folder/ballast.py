@@ -5,7 +5,6 @@ A collection must commit before it can delete. The file grows with what is store
 
 import errno
 import os
-import shutil
 import tempfile
 import threading
 import time
@@ -16,6 +15,7 @@ from pathlib import Path
 from hedgerow.storage import rights, syncing
 from hedgerow.storage.folder_refs import sqlite_room
 from hedgerow.storage.joined import JoinedObjects
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_bytes
 
@@ -72,7 +72,7 @@ def give_up_if_full(store: Path, *, tries: bool) -> None:
     """Only one who `tries` to take room learns of a quota."""
     with suppress(OSError):
         if (
-            shutil.disk_usage(store).free < MOST_BYTES + (turn_bytes := _size(store / _FOR_A_TURN))
+            disk_usage(store).free < MOST_BYTES + (turn_bytes := _size(store / _FOR_A_TURN))
             or _lacks_inodes(store)
             or (tries and _is_over_quota(store, _LEAST_BYTES + turn_bytes))
         ):
@@ -118,7 +118,7 @@ def _hold_room_for_refs(store: Path) -> None:
 
 
 def _has_room(store: Path, size_bytes: int) -> bool:
-    disk = shutil.disk_usage(store)
+    disk = disk_usage(store)
     return disk.free - size_bytes >= max(reserve_bytes(disk.total), MOST_BYTES) and not _lacks_inodes(store)
 
 

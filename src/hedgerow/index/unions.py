@@ -5,7 +5,6 @@ it, and for none until it is whole. So nothing that happens to the log or to oth
 """
 
 import asyncio
-import os
 from collections.abc import Iterable
 from dataclasses import dataclass
 from time import monotonic
@@ -16,6 +15,7 @@ from hedgerow.index import _native
 from hedgerow.index.chain import Sieve, Sources
 from hedgerow.index.run import Damaged, Parts, Run, new_seed
 from hedgerow.index.slots import Slots
+from hedgerow.util.memory_files import memory_file
 
 REGION_BITS = 50
 """Words have 46 bits, and count from a random seed. So a producer's nearly always lie in one region, alone."""
@@ -37,7 +37,7 @@ class Union:
         unread = [run for run in runs if not (earlier and run in earlier._runs)]
         sources = [(run.native, run.first, run.last, run.slots & slots, 0) for run in unread]
         sources += [(earlier._native, 0, 0, slots, 0)] if earlier else []
-        with open(os.memfd_create("coverage"), "rb", buffering=0) as file:
+        with open(memory_file("coverage", 0), "rb", buffering=0) as file:
             try:
                 _native.unite(tuple(sources), slots, *self._words, new_seed(), file.fileno())
             except _native.Damaged as error:

@@ -9,7 +9,6 @@ import errno
 import fcntl
 import os
 import re
-import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -23,8 +22,8 @@ from typing import TypeVar
 import pyarrow as pa
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import own_files, rights, stalls
-from hedgerow.storage.mounts import refresh
+from hedgerow.storage import _at_hand, own_files, rights, stalls
+from hedgerow.storage.mounts import disk_usage, refresh, statvfs
 from hedgerow.storage.objects import (
     EPOCH,
     NAME,
@@ -55,7 +54,6 @@ _REMOVED_AT_ONCE = 256
 _UNFINISHED = re.compile(r"[0-9a-f]{24}")
 _LOOKS_A_LISTING = 64
 _POOLED_BYTES = 128 << 10
-_NO_WAIT: int | None = getattr(os, "RWF_NOWAIT", None)
 
 T = TypeVar("T")
 
@@ -177,12 +175,12 @@ class FolderObjects(Local):
 
     def room(self) -> int:
         """How many more bytes of objects the disk takes."""
-        disk = os.statvfs(self._root)
+        disk = statvfs(self._root)
         return free_bytes(disk) - reserve_bytes(disk.f_blocks * disk.f_frsize)
 
     async def is_short_of_room(self) -> bool:
-        disk = await self._in_thread("read", lambda: shutil.disk_usage(self._root))
-        free = free_bytes(await self._in_thread("read", partial(os.statvfs, self._root)))
+        disk = await self._in_thread("read", lambda: disk_usage(self._root))
+        free = free_bytes(await self._in_thread("read", partial(statvfs, self._root)))
         return is_nearly_full(disk.total, min(disk.free, free))
 
     def tidy(self) -> None:
@@ -239,7 +237,7 @@ class FolderObjects(Local):
         sync_folder(self.path)
 
     def _check_room(self, size: int) -> None:
-        extra = reserve_bytes(shutil.disk_usage(self._root).total) // 2 if reserve_is_open() else 0
+        extra = reserve_bytes(disk_usage(self._root).total) // 2 if reserve_is_open() else 0
         if self.room() + extra < size:
             raise OSError(errno.ENOSPC, "the disk is full")
 
@@ -338,8 +336,8 @@ def read_cached(path: str, offset: int, length: int | None) -> Bytes | None:
 
 def read_without_waiting(descriptor: int, offset: int, size: int) -> Bytes:
     """Raises `OSError` unless the bytes are few, and the page cache has them all."""
-    if _NO_WAIT is not None and size <= INLINE_READ_BYTES:
+    if size <= INLINE_READ_BYTES:
         buffer = _pooled(size) if size > _POOLED_BYTES else bytearray(size)
-        if os.preadv(descriptor, [buffer], offset, _NO_WAIT) == size:
+        if _at_hand.read_into(descriptor, buffer, offset):
             return memoryview(buffer).toreadonly() if size > _POOLED_BYTES else bytes(buffer)
     raise BlockingIOError

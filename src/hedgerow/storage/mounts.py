@@ -3,10 +3,13 @@
 import ctypes
 import hashlib
 import os
+import shutil
 import stat
 import tempfile
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
@@ -16,6 +19,8 @@ _LOCAL_TYPES = {
     *("apfs", "bcachefs", "btrfs", "exfat", "ext2", "ext3", "ext4", "f2fs", "fuseblk", "hfs"),
     *("ntfs3", "overlay", "ramfs", "tmpfs", "vfat", "xfs", "zfs"),
 }
+IN_MEMORY = "ramfs", "tmpfs"
+_BOUNDLESS_BYTES = 1 << 50
 _AT_FDCWD, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, _STATX_BYTES = -100, 0x2000, 0x7FF, 256
 _statx = getattr(ctypes.CDLL(None), "statx", None)
 
@@ -30,6 +35,37 @@ def file_system(folder: Path) -> str:
     real = folder.resolve()
     above = [each for each in psutil.disk_partitions(all=True) if real.is_relative_to(each.mountpoint)]
     return max(reversed(above), key=lambda each: len(each.mountpoint)).fstype if above else ""
+
+
+class DiskUsage(NamedTuple):
+    total: int
+    free: int
+
+
+def disk_usage(path: Path | str) -> DiskUsage:
+    """In bytes. Use this or `statvfs`, since to the standard library a file system that reports no size is full."""
+    disk = shutil.disk_usage(path)
+    return DiskUsage(disk.total, disk.free) if disk.total else _unreported_usage(path)
+
+
+def statvfs(path: Path | str) -> os.statvfs_result:
+    if (disk := os.statvfs(path)).f_blocks:
+        return disk
+    total, free = _unreported_usage(path)
+    return os.statvfs_result((disk.f_bsize, 1, total, free, free, *disk[5:]))
+
+
+def _unreported_usage(path: Path | str) -> DiskUsage:
+    """ramfs, and tmpfs with `size=0`, can take the machine's memory. Any other is full only when a write fails."""
+    if not _is_in_memory(Path(path).absolute(), os.stat(path).st_dev):
+        return DiskUsage(_BOUNDLESS_BYTES, _BOUNDLESS_BYTES)
+    memory = psutil.virtual_memory()
+    return DiskUsage(memory.total, memory.available)
+
+
+@lru_cache(64)
+def _is_in_memory(path: Path, _device: int) -> bool:
+    return file_system(path) in IN_MEMORY
 
 
 def may_write(*paths: Path) -> bool:

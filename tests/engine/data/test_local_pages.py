@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 import hedgerow
 from hedgerow.engine.data import _pages, pages, segments
 from hedgerow.format.segment import Column
+from hedgerow.storage import _at_hand
 
 
 def load(path, size, checksum, offset=0, type=b"t", most_bytes=sys.maxsize):
@@ -24,9 +25,7 @@ def file(tmp_path):
     data = np.random.default_rng(0).bytes(70_000)
     (tmp_path / "file").write_bytes(data)
     with open(tmp_path / "file") as opened:
-        try:
-            os.preadv(opened.fileno(), [bytearray(1)], 0, os.RWF_NOWAIT)
-        except (AttributeError, OSError):
+        if not _at_hand.read_into(opened.fileno(), bytearray(1), 0):
             pytest.skip("this file system cannot read without waiting")
     return tmp_path / "file", data
 

@@ -5,7 +5,6 @@ Slow clients may together keep a part of each gate, so the disk is used only in 
 
 import asyncio
 import os
-import shutil
 import tempfile
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Iterable
@@ -20,6 +19,7 @@ from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import RESERVE_BYTES, reserve_bytes
 from hedgerow.util.tasks import spawn
@@ -127,7 +127,7 @@ class Transfers:
 
     def _open(self, pieces: Iterable[Bytes], size_bytes: int) -> IO[bytes] | None:
         with suppress(OSError):
-            disk = shutil.disk_usage(self._folder)
+            disk = disk_usage(self._folder)
             if disk.free - size_bytes >= _LEFT_FREE_BYTES * reserve_bytes(disk.total) // RESERVE_BYTES:
                 file = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
                 os.posix_fallocate(file.fileno(), 0, size_bytes)

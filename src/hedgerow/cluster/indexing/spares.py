@@ -5,7 +5,6 @@ See `journal/spare-runs.md`.
 """
 
 import asyncio
-import shutil
 from collections.abc import Collection
 from contextlib import suppress
 from typing import NoReturn
@@ -20,6 +19,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import SLOTS
 from hedgerow.index.run import Damaged, Run
 from hedgerow.index.slots import members
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.reserve import reserve_bytes
 
 _BYTES_A_WRITE = 16 << 10
@@ -49,7 +49,7 @@ async def _renew(peers: Peers) -> bool:
     for share in shares:
         sources |= await _runs_of(peers, share)
     kept = await asyncio.to_thread(folders.spare_runs, me)
-    disk = await asyncio.to_thread(shutil.disk_usage, me.data)
+    disk = await asyncio.to_thread(disk_usage, me.data)
     free_bytes = disk.free - _RESERVES_LEFT * reserve_bytes(disk.total)
     room_bytes = room_before = min(free_bytes, _MOST_BYTES - sum(it.size_bytes for it in kept))
     wanted = {folders.path_of(me, folders.as_spare(it)): it for it in sources if _is_light(it)}

@@ -11,11 +11,10 @@ import logging
 from pathlib import Path
 
 from hedgerow.cluster.settings.secrets import Secrets, write_private
-from hedgerow.storage.mounts import file_system
+from hedgerow.storage.mounts import IN_MEMORY, file_system
 from hedgerow.storage.syncing import sync_folder
 
 _LIFETIME = datetime.timedelta(hours=24)
-_IN_MEMORY = "tmpfs", "ramfs"
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +43,7 @@ class Permit:
         if self._is_proven:
             return None
         real = self._file.resolve()
-        if file_system(real) in _IN_MEMORY and file_system(self._data) not in _IN_MEMORY:
+        if file_system(real) in IN_MEMORY and file_system(self._data) not in IN_MEMORY:
             return f"{real} is in memory, and would be copied afresh after a reboot"
         try:
             write_private(real, real.read_bytes())

@@ -11,6 +11,7 @@ import psutil
 from hedgerow.cluster.calls.traffic import traffic_of
 from hedgerow.cluster.node.forking import TEMPLATE
 from hedgerow.cluster.node.protocol import Usage
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.util.tcp import TcpMeter
 
 _tcp = TcpMeter()
@@ -35,7 +36,7 @@ def measure(data: Path, roles: Sequence[str]) -> Usage:
             cpu_by_role["supervisor" if is_template else role] += seconds
             rss_bytes += 0 if is_template else _private_bytes(child)
             written_bytes += child.io_counters().write_bytes
-    disk = psutil.disk_usage(str(data))
+    disk = disk_usage(data)
     sent = _sent([process.pid for process in (me, *children)])
     index_bytes = _size(data / "index")
     return Usage(

@@ -20,7 +20,6 @@ import asyncio
 import fcntl
 import math
 import os
-import shutil
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -50,6 +49,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import marks
 from hedgerow.storage import byte_locks, own_files
 from hedgerow.storage.coding.keys import KEY, name_of
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.object_logs import HeldObjects
 from hedgerow.storage.objects import EPOCH, Absent, Damaged, epoch_of, epoch_prefix
 from hedgerow.storage.syncing import sync_folder
@@ -97,7 +97,7 @@ class Disk:
         if (now := time.monotonic()) >= self._weigh_at:
             self._weigh_at = now + WEIGHING_SECONDS
             with suppress(OSError, ZeroDivisionError):
-                self._free_share = max(self.objects.room(), 0) / shutil.disk_usage(self.objects.path).total
+                self._free_share = max(self.objects.room(), 0) / disk_usage(self.objects.path).total
         return self._free_share
 
     def is_hung(self) -> bool:

@@ -1,7 +1,6 @@
 """The `blobs` role: serves this node's copies to the other nodes."""
 
 import asyncio
-import shutil
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -24,6 +23,7 @@ from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.coding.keys import KEY
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.copies import Verdict
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.objects import NAME
 from hedgerow.storage.reserve import using_reserve
 from hedgerow.util.tasks import offload
@@ -68,7 +68,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
 
     async def status(_: None) -> NodeStatus:
         disk.objects.path.mkdir(parents=True, exist_ok=True)
-        usage, progress = shutil.disk_usage(disk.objects.path), disk.progress()
+        usage, progress = disk_usage(disk.objects.path), disk.progress()
         return NodeStatus(
             **structs.asdict(structs.replace(progress, hung=progress.hung or disk.is_hung())),
             whole=disk.is_whole(),

@@ -5,9 +5,9 @@
 #include <Python.h>
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
+#include "../../storage/at_hand.h"
 #include "../../values/light.h"
 
 #define READ_BYTES (256 << 10)     /* A read of this size is checked while it is in the processor's cache. */
@@ -156,14 +156,6 @@ static int add_visit(Plan *plan, PyObject *visit, PyObject *wanted) {
     return 1;
 }
 
-static int read_without_waiting(int file, char *to, i64 size, i64 offset) {
-#ifdef RWF_NOWAIT
-    return preadv2(file, &(struct iovec){to, size}, 1, offset, RWF_NOWAIT) == size;
-#else
-    return 0;
-#endif
-}
-
 /* Puts a light page for each pick in the place of a light page. Returns whether it did. */
 static int cut_down(Page *page, Pick *picks, char *at) {
     Light light;
@@ -201,7 +193,7 @@ static int read_all(Plan *plan, char *to, char *limit) {
         while (next < end && next->path == page->path && next->offset == page->offset + size && size < READ_BYTES &&
                !next[-1].picks)
             size += next++->size;
-        is_sound = file >= 0 && size <= limit - to && read_without_waiting(file, to, size, page->offset);
+        is_sound = file >= 0 && size <= limit - to && read_at_hand(file, to, size, page->offset);
         for (; is_sound && page < next; to += page++->size) {
             is_sound = is_intact(page, to);
             if (is_sound && page->picks && !cut_down(page, plan->picks + page->first_pick, to)) page->picks = 0;
@@ -294,7 +286,7 @@ static PyObject *fill(PyObject *module, PyObject *args) {
                 file = open(opened = page->path, O_RDONLY | O_CLOEXEC);
             }
             if (page->path &&
-                (file < 0 || !read_without_waiting(file, to, page->size, page->offset) || !is_intact(page, to)))
+                (file < 0 || !read_at_hand(file, to, page->size, page->offset) || !is_intact(page, to)))
                 page->path = NULL;
         }
         if (file >= 0) close(file);

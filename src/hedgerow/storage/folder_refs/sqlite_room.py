@@ -12,7 +12,7 @@ from typing import BinaryIO
 
 from hedgerow.storage import byte_locks, rights
 from hedgerow.storage.folder_refs import sqlite_layout as layout
-from hedgerow.storage.mounts import file_system
+from hedgerow.storage.mounts import file_system, statvfs
 from hedgerow.storage.syncing import sync_folder
 
 _COPYING_ON_WRITE = {"apfs", "bcachefs", "btrfs", "f2fs", "zfs"}
@@ -34,7 +34,7 @@ def lend_if_full(main: Path) -> int | None:
 
     If it lends them, it returns a descriptor that has locked the index, or else SQLite would truncate that.
     """
-    disk = os.statvfs(main)
+    disk = statvfs(main)
     if disk.f_bavail * disk.f_frsize >= _FULL_BYTES:
         return None
     _, wal, index = layout.files_of(main)

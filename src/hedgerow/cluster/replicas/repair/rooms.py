@@ -1,6 +1,5 @@
 """How much of a disk a mover's gifts may take. A move must neither stop the writes, nor wait for room that it frees."""
 
-import shutil
 from functools import cache
 from pathlib import Path
 
@@ -8,6 +7,7 @@ from hedgerow.cluster.map.room import Room
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Effect, NodeStatus
 from hedgerow.format.payloads import PART_BYTES
+from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.reserve import reserve_bytes
 
 LEAST_ROOM_BYTES = 2 * PART_BYTES
@@ -30,7 +30,7 @@ def room_in(status: NodeStatus) -> Room:
 
 
 def rooms_of(disk: Disk, stored_bytes: int) -> dict[Effect, int]:
-    room, reserve = disk.objects.room(), reserve_bytes(shutil.disk_usage(disk.objects.path).total)
+    room, reserve = disk.objects.room(), reserve_bytes(disk_usage(disk.objects.path).total)
     return {
         "frees": room + reserve // 2,
         "moves": room,
