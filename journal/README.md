@@ -92,6 +92,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 
 | entry | decision | status |
 | --- | --- | --- |
+| [reading-without-the-flag](reading-without-the-flag.md) | Where `RWF_NOWAIT` is refused, `mincore` says what is cached. A file system with no size is not full. | Stands |
 | [replicas-or-s3](replicas-or-s3.md) | Built-in replicas by default, and S3 as an option. | Stands |
 | [files-or-packs](files-or-packs.md) | Small objects share a file. | Stands |
 | [audio-by-hash](audio-by-hash.md) | Large payloads lie apart, in parts that claim their hashes. | Stands. An import now [verifies the parts that it names](bugs/import_names_lost_audio.md). |
