@@ -2,16 +2,14 @@
 
 from datetime import UTC, datetime, timedelta
 from itertools import chain, repeat
-from time import time as wall
-from types import SimpleNamespace
 
+import msgspec
 import pytest
 from lab import table
 
 import hedgerow
 from hedgerow import InvalidInput
 from hedgerow.engine import core
-from hedgerow.storage import disk_clock
 
 START, YEAR, MINUTE = datetime(2030, 1, 1, tzinfo=UTC), timedelta(days=365), timedelta(minutes=1)
 
@@ -116,20 +114,60 @@ def test_a_slow_clock_in_a_quiet_spell_gets_no_other_answer(store, clock, quiet)
         store.snapshot("main", at=asked)
 
 
-@pytest.mark.parametrize("ahead", [20 * MINUTE, YEAR])
-def test_a_log_by_a_fast_clock_dates_no_commit(store, clock, ahead):
-    clock.time = START + ahead
+def snapshot_now(store, clock):
+    store.snapshot("main", at=clock.time)
+
+
+def log_since(store, clock):
     assert list(store.log("main", since=START))
-    commit = write(store, clock, START + MINUTE, "after")
-    assert commit.time - clock.time < timedelta(seconds=1)
-    for clock.time in (START + 2 * MINUTE, START + 2 * YEAR):
-        assert store.snapshot("main", at=START + 2 * MINUTE).id == commit.id
 
 
-def test_a_slow_writer_lands_after_a_log_that_follows_a_fast_one(store, clock):
-    for clock.time in (START + YEAR, polled := START + MINUTE):
-        assert list(store.log("main", since=START))
-    assert timedelta() < write(store, clock, START - YEAR, "slow").time - polled < MINUTE
+@pytest.mark.parametrize("ask", [snapshot_now, log_since])
+@pytest.mark.parametrize("ahead", [MINUTE, 20 * MINUTE, YEAR])
+def test_a_question_by_a_fast_clock_dates_no_later_commit(store, clock, ask, ahead):
+    clock.time = START + MINUTE + ahead
+    ask(store, clock)
+    store.create_branch("job", "main")
+    made = [write(store, clock, START + at * MINUTE, str(at)) for at in (1, 1.2)]
+    write(store, clock, clock.time, "job", "job")
+    made.append(store.merge("job", "main", op_id="merge"))
+
+    assert [commit.time for commit in made] == [START + at * MINUTE for at in (1, 1.2, 1.2)]
+    assert START + MINUTE + ahead < made[0].stamp < made[1].stamp < made[2].stamp
+    assert list(store.log("main", 3)) == made[::-1]
+    assert store.merge("job", "main", op_id="merge") == made[-1]
+
+
+@pytest.mark.parametrize("writer_ahead", [timedelta(), -30 * MINUTE, -YEAR])
+@pytest.mark.parametrize("ahead", [timedelta(), 11 * MINUTE, YEAR])
+def test_the_next_log_lists_what_lands_after_a_log(store, clock, ahead, writer_ahead):
+    clock.time = polled = START + MINUTE + ahead
+    log_since(store, clock)
+    commit = write(store, clock, START + MINUTE + writer_ahead, "after")
+    clock.time = polled + MINUTE
+    assert list(store.log("main", since=polled)) == [commit]
+    assert (
+        msgspec.to_builtins(commit, builtin_types=[datetime])[6] > polled
+    )  # The `time` of a client of 0.8.0.
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+@pytest.mark.parametrize("ahead", [20 * MINUTE, YEAR])
+def test_a_time_in_the_span_that_a_fast_reader_skipped_is_refused(store, clock, ahead, has_written):
+    """It may as well have been a right reader before a slow writer. Then it has had the other answer."""
+    first, clock.time = store.snapshot("main").id, START + ahead
+    log_since(store, clock)
+    if has_written:
+        write(store, clock, clock.time + MINUTE, "fast")
+    commit = write(store, clock, START + 2 * MINUTE, "after")
+    for clock.time in (START + 4 * MINUTE, START + 2 * YEAR):
+        with pytest.raises(InvalidInput, match=f"clocks disagreed.*{commit.id}"):
+            store.snapshot("main", at=START + 3 * MINUTE)
+        for options in {}, {"merged": True}, {"id": "after"}:
+            with pytest.raises(InvalidInput, match=f"clocks disagreed.*{commit.id}"):
+                list(store.log("main", until=START + 3 * MINUTE, **options))
+        assert store.snapshot("main", at=commit.stamp).id == commit.id
+    assert store.snapshot("main", at=START + MINUTE).id == first
 
 
 def test_a_client_whose_clock_is_a_little_ahead_waits_for_its_time(store, clock, monkeypatch):
@@ -169,61 +207,13 @@ def test_a_time_that_has_yet_to_come_is_refused(store, clock):
     assert len(list(store.log("main", until=datetime(9000, 1, 1, tzinfo=UTC)))) == 3
 
 
-def test_a_writer_with_a_slow_clock_changes_no_answer(store, clock):
+def test_a_writer_with_a_slow_clock_turns_no_answer_into_another(store, clock):
     clock.time = asked = START + 2 * MINUTE
     answer = store.snapshot("main", at=asked).id
-    earlier = store.snapshot("main", at=START + 1.5 * MINUTE).id
+    assert store.snapshot("main", at=START + 1.5 * MINUTE).id == answer
     for name in "late", "later":
         write(store, clock, START + MINUTE, name)
     clock.time = asked + MINUTE
-    assert [store.snapshot("main", at=at).id for at in (asked, START + 1.5 * MINUTE)] == [answer, earlier]
-
-
-@pytest.fixture
-def on_host(clock, monkeypatch):
-    """Go to a host whose clock is so far ahead of the shared disk's, which reads `now`."""
-
-    def go(now, ahead=timedelta()):
-        clock.time = now + ahead
-        monkeypatch.setattr(disk_clock, "time", SimpleNamespace(time=lambda: wall() + ahead.total_seconds()))
-
-    return go
-
-
-@pytest.mark.parametrize("ahead", [11 * MINUTE, YEAR])
-def test_a_host_that_is_far_ahead_of_the_disk_seals_nothing(store, clock, on_host, ahead):
-    on_host(START + MINUTE, ahead)
-    with pytest.raises(InvalidInput, match="by the clock of the store's disk"):
-        store.snapshot("main", at=clock.time)
-    assert store.snapshot("main", at=START + MINUTE).count() == 0
-    on_host(START + 2 * MINUTE)
-    assert write(store, clock, clock.time, "after").time - clock.time < MINUTE / 2
-    on_host(START + YEAR)
-    assert store.snapshot("main", at=clock.time).count() == 1
-
-
-@pytest.mark.parametrize("fast_polls", [0, 1])
-def test_a_host_that_is_far_behind_the_disk_lands_nothing_in_a_polled_span(store, clock, on_host, fast_polls):
-    on_host(polled := START + 60 * MINUTE)
-    list(store.log("main", since=START))
-    for _ in range(fast_polls):
-        on_host(polled, YEAR)
-        list(store.log("main", since=START))
-    on_host(polled + MINUTE, -30 * MINUTE)
-    assert polled < write(store, clock, clock.time, "slow").time < polled + 5 * MINUTE
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reader seals the branch up to its own time"
-)
-def test_a_snapshot_by_a_fast_clock_dates_no_later_commit(store, clock):
-    clock.time = START + YEAR
-    store.snapshot("main", at=clock.time)
-    assert write(store, clock, START + MINUTE, "after").time < START + YEAR
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no writer follows a poll that is far ahead")
-def test_nothing_lands_in_a_span_that_a_fast_clock_has_polled(store, clock):
-    clock.time = START + YEAR
-    list(store.log("main", since=START))
-    assert write(store, clock, START + MINUTE, "after").time > START + YEAR
+    assert [store.snapshot("main", at=at).id for at in (asked, START + 0.5 * MINUTE)] == [answer, answer]
+    with pytest.raises(InvalidInput, match="clocks disagreed"):
+        store.snapshot("main", at=START + 1.5 * MINUTE)

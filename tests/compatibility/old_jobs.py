@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import wave
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
@@ -77,6 +78,22 @@ def cycles(store, folder, main):
     assert pa.table(store.diff(first[2], main)).num_rows == 3
     assert main in [it.name for it in store.refs()]
     assert len(store.status()["nodes"]) == 3
+
+
+def poller(store, folder, main):
+    """Each log starts where the last began, beside writers."""
+
+    def write(number):
+        return store.branch(main).import_rows({"id": [f"{main}-{number}"]}).id
+
+    seen, since, is_last = set(), datetime.now(UTC), False
+    with ThreadPoolExecutor(3) as threads:
+        writes = [threads.submit(write, number) for number in range(30)]
+        while not is_last:
+            is_last, began = all(it.done() for it in writes), datetime.now(UTC)
+            seen.update(commit.id for commit in store.log(main, since=since))
+            since = began
+    assert seen == {it.result() for it in writes}
 
 
 def reads(store, folder, main):

@@ -68,7 +68,7 @@ def test_the_comparison_tells_an_addition_from_a_break(old, new, reader, is_addi
     assert (not list(shapes.breaks(shapes.shape(old), shapes.shape(new), reader))) == is_addition
 
 
-@pytest.mark.parametrize("job", ["cycles", "reads", "audio", "enrich", "training"])
+@pytest.mark.parametrize("job", ["cycles", "poller", "reads", "audio", "enrich", "training"])
 def test_an_old_job_runs(shared_cluster, tmp_path, n, job):
     if job == "training":
         pytest.importorskip("torch")

@@ -80,7 +80,7 @@ def test_op_records_hold_the_hash_of_the_request_and_the_outcome(written):
     assert outcome("left/delete", "DeleteBranch", name="left", force=False)[:3] == ["ref", "delete", "left"]
     merged = outcome("settled", "Merge", source="left", into="main", policy="source", message="It has a hum")
     expected = answers["settled"] | {"time": datetime.fromisoformat(answers["settled"]["time"])}
-    assert merged == ["commit", *expected.values(), 0, 0, "left", "", ""]
+    assert merged == ["commit", *expected.values(), 0, 0, "left", "", "", expected["time"]]
     *refusal, cells = outcome("refused", "Merge", source="left", into="main", policy="merge")
     assert refusal == ["failure", "Conflict", answers["refused"]["conflict"], 1]
     assert pa.ipc.open_stream(cells).read_all().to_pylist() == answers["refused"]["cells"]

@@ -133,9 +133,12 @@ def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, leap
             await asyncio.sleep(chance.uniform(0, 10))
             reader = chance.choice([*processes, stranger])
             times.append(await now(reader) - timedelta(seconds=chance.choice([0, 5, 30])))
-            await asyncio.gather(
+            sealed = max(answers, default=None)
+            commit, _ = await asyncio.gather(
                 history.add("main", {f"s{step}": 0}, on=chance.choice(processes)), ask(reader, times[-1])
             )
+            assert commit.time <= commit.stamp and not (sealed and commit.stamp <= sealed)
+            times.append(commit.time)
             for at in times[-6:]:
                 await ask(chance.choice([*processes, stranger]), at)
         await asyncio.sleep(100)

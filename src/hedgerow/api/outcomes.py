@@ -1,6 +1,6 @@
 """What operations answer. The same records go to the client, and into the store under the op id."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -27,6 +27,9 @@ _STORED_ERRORS: dict[str, type[errors.HedgerowError]] = {
 """The names under which op records and replies hold errors. They never change, and the first that fits is used."""
 
 
+_UNRECORDED = datetime.min.replace(tzinfo=UTC)
+
+
 @public()
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     """One write or merge. The counts are of rows plus attached values."""
@@ -36,7 +39,11 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     op_id: str
     added: int
     unchanged: int
-    time: datetime
+    stamp: datetime = msgspec.field(name="time")
+    """It orders commits: it is later than the parents' stamps, and than every time that readers have asked about.
+
+    Clients of 0.8.0 take it for the time, and their `log(since=)` goes by it.
+    """
     author: str
     message: str
     removed: int = 0
@@ -48,6 +55,12 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     """The name of the token that made it."""
     reverted: str | None = None
     """The commit that it reverted, or empty text. None if it is no write or merge, or is older than format 4."""
+    time: datetime = msgspec.field(default=_UNRECORDED, name="own_time")
+    """When it was made. That is its stamp, unless the writer's own clock was over 2 s behind that."""
+
+    def __post_init__(self) -> None:
+        if self.time is _UNRECORDED:  # Up to format 5, op records have only the stamp.
+            msgspec.structs.force_setattr(self, "time", self.stamp)
 
     @property
     def is_subset(self) -> bool:

@@ -25,7 +25,6 @@ from hedgerow.index import histories
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.storage import rights
-from hedgerow.storage.disk_clock import disk_lead
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.mounts import may_write, private_folder, working_folder
@@ -103,7 +102,6 @@ class OpenFolder:
             engine = await Engine.open(refs, objects, CACHE_BYTES, index)
             # It would save a millisecond, but keep `gc` from freeing much here. See journal/riding-packs.md.
             engine.commits.packs.may_ride = False
-            engine.commits.disk_lead = lambda: disk_lead(path)
         except WrongStore as error:
             await refs.close()  # The operator is about to move these files.
             raise WrongStore(f"{path}: {error}") from None

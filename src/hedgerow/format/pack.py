@@ -104,6 +104,7 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     author: str
     message: str
     time: datetime
+    """Its stamp."""
     added: int
     unchanged: int
     line: str
@@ -129,7 +130,7 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     taken: dict[str, int] = {}
     """For each line that its branch descends from and has merged since, the depth that it took in."""
     clock: datetime | None = None
-    """The latest that a writer's clock has read, along first parents, while it was far behind its commit's parents."""
+    """The latest that a writer's clock has read, along first parents, while it was far behind its commit's stamp."""
     detached: Detached | None = None
     """What it named, if it is a detach."""
     last_detach: Pointer | None = None
@@ -137,7 +138,9 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     reverted: str | None = None
     """For a write or a merge, the commit that it reverted, or empty text. Only `packs` keeps that commit for it."""
     after: datetime | None = None
-    """A time that was sealed while its parent was the head."""
+    """The branch's seal as it landed, if that was later than its parent's stamp or if it has an `own_time`."""
+    own_time: datetime | None = None
+    """What its writer's clock read, if that was far behind its stamp."""
 
 
 class _Lazy(Sequence[T]):

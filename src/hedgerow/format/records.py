@@ -145,9 +145,9 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
     protected: bool = False
     polled: datetime | None = None
-    """When a log was last read up to the present, by its reader's clock."""
+    """Only formats 4 and 5 use it."""
     sealed: datetime | None = None
-    """Every commit that has landed since is later than this. See `engine.reading.sealing`."""
+    """Every commit that has landed since is stamped later than this. See `engine.reading.sealing`."""
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -44,7 +44,7 @@ def log(
     limit = sys.maxsize if limit is None else min(limit, sys.maxsize)
     commits: Iterable[Commit]
     head, has_passed = None, last <= datetime.now(UTC)
-    if since or until:  # From now on, nothing lands with a time that this covers and that has passed.
+    if since or until:  # From now on, nothing lands with a stamp that this covers and that has passed.
         head = session.call(FindCommit(ref, last if has_passed else _END))
     if sample_id is not None:
         commits = session.call(ListSampleCommits(ref, sample_id, merged))
@@ -55,8 +55,17 @@ def log(
     else:
         commits = _walk(session, head, limit if has_passed else sys.maxsize, merged) if head else ()
         last = _END if has_passed else last  # They were made by then, whatever a fast clock has stamped.
-    commits = dropwhile(lambda commit: commit.time > last, commits)
-    return StaysFailed(islice(takewhile(lambda commit: commit.time >= first, commits), limit))
+    commits = dropwhile(lambda commit: _is_after(commit, last), commits)
+    return StaysFailed(islice(takewhile(lambda commit: commit.stamp >= first, commits), limit))
+
+
+def _is_after(commit: Commit, until: datetime) -> bool:
+    if commit.time <= until < commit.stamp:
+        raise InvalidInput(
+            f"the clocks disagreed about {until}: the commit {commit.id} is stamped {commit.stamp}, "
+            f"but its writer's clock read {commit.time}. Give the id of the commit that you mean"
+        )
+    return commit.stamp > until
 
 
 def commit_at(session: Session, ref: str, at: datetime) -> str | None:

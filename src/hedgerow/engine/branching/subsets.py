@@ -18,7 +18,7 @@ from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.preparing import PACK_BYTES, store_nodes
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.landing.batch import TICK, clock_after
+from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import held_positions
@@ -56,6 +56,7 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
     lost = sum(
         source.count(column) - subset.counts[column] for column in source.types if is_key_column(column)
     )
+    own_time = now if parent.time - now > CLOCKS_AGREE else None
     commit = StoredCommit(
         parents=(parent_id,),
         op_id=intent.op_id,
@@ -73,7 +74,8 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
         source=name,
         token=intent.permit.token,
         packs=subset.packs,
-        clock=clock_after(parent, now, parent.time),
+        clock=clock_after(parent, own_time),
+        own_time=own_time,
     )
     return (await engine.commits.write(epoch, [commit], nodes))[0]
 

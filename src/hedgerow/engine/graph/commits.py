@@ -1,8 +1,5 @@
 """Reading and writing the commit graph."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
-from datetime import timedelta
 from functools import partial
 from typing import NamedTuple
 
@@ -38,14 +35,12 @@ def describe_all(name: str, commits: list[StoredCommit]) -> list[Commit]:
 
 def _describe(commit_id: Pointer, parents: tuple[Pointer, ...], c: StoredCommit) -> Commit:
     first = commit_id, parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message
-    return Commit(*first, c.removed, c.suppressed, c.source, c.token, c.reverted)
+    return Commit(*first, c.removed, c.suppressed, c.source, c.token, c.reverted, c.own_time or c.time)
 
 
 class Commits:
     def __init__(self, packs: Packs, cache_bytes: int) -> None:
         self.packs = packs
-        self.disk_lead: Callable[[], Awaitable[timedelta]] = lambda: asyncio.sleep(0, timedelta())
-        """In a folder, how far the disk's clock is ahead of this host's. It decides between hosts that disagree."""
         self._packs: Cache[Pack] = Cache(cache_bytes // 2)
         self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
         self._leaf_pointers: Cache[Pointer] = Cache(_LEAF_POINTERS)

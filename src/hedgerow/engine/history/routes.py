@@ -33,7 +33,7 @@ async def held_apart(
     for time, commit in zip(times, makers, strict=True):
         if is_down or (await engine.commits.get(commit.id)).line != merged.line:
             wanted[commit.id] = time
-    since, found = min(commit.time for commit in makers), set[int]()
+    since, found = min(commit.stamp for commit in makers), set[int]()
 
     async def parents_of(commit_id: Pointer) -> tuple[Pointer, ...]:
         commit = await engine.commits.get(commit_id)

@@ -25,11 +25,9 @@ SHARED_TAIL = 32
 PRIVATE_TAIL = 96
 """A longer tail goes into the tree. A private branch inherits a tail from its trunk, and seldom pays for it."""
 TICK = timedelta(microseconds=1)
-"""A commit is later than its parents whatever the clocks say, so that time orders a log."""
+"""A commit is stamped later than its parents whatever the clocks say, so that stamps order a log."""
 CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
-POLLS_AGREE = timedelta(minutes=10)
-"""A poll that is further ahead of the branch, its writer and the disk was made by a wrong clock, and dates nothing."""
 MOST_LATE_SECONDS = 2.0
 """A proposal that has waited longer is stamped anew, so that its time is near to when it landed."""
 
@@ -102,9 +100,9 @@ class Batch:
     """By the monotonic clock."""
 
 
-def clock_after(parent: StoredCommit, own: datetime, follows: datetime) -> datetime | None:
-    """The `clock` of a child, whose writer's read `own` after it had seen a commit of the time `follows`."""
-    return max(own, parent.clock or own) if follows - own > CLOCKS_AGREE else parent.clock
+def clock_after(parent: StoredCommit, own_time: datetime | None) -> datetime | None:
+    """The `clock` of a child with this `own_time`."""
+    return max(own_time, parent.clock or own_time) if own_time else parent.clock
 
 
 def last_detach(commit_id: Pointer, commit: StoredCommit, line: str) -> Pointer | None:
@@ -173,18 +171,21 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
     return agreeing
 
 
-async def _clock(commits: Commits, proposal: Proposal, waited: timedelta, ref: Ref) -> datetime:
-    """The time of its commit by its writer's clock, or just after what readers have covered if that is later."""
-    clock = proposal.clock or proposal.time
-    if waited.total_seconds() > MOST_LATE_SECONDS or ref.polled != proposal.ref.polled:
+def _times(
+    p: Proposal, waited: timedelta, ref: Ref, parent: StoredCommit, has_seen_parent: bool
+) -> tuple[datetime, datetime | None]:
+    """The stamp of a proposal's commit, and its `own_time`."""
+    clock = p.clock or p.time
+    if waited.total_seconds() > MOST_LATE_SECONDS:
         clock += waited
-    now = datetime.fromtimestamp(time.time(), UTC)  # Its planner may have been paused since.
-    is_in_doubt = ref.polled and ref.polled - max(clock, now, ref.updated) > POLLS_AGREE
-    if is_in_doubt and (lead := await commits.disk_lead()) > CLOCKS_AGREE:  # It is this writer that is slow.
-        clock = max(clock, now) + lead
-    if ref.polled and ref.polled - max(clock, now, ref.updated) <= POLLS_AGREE:
-        clock = max(clock, ref.polled + TICK)
-    return max(clock, ref.sealed + TICK) if ref.sealed else clock
+    after_seal = max(clock, ref.sealed + TICK) if ref.sealed else clock
+    stamp = max(p.time, after_seal, parent.time + TICK)
+    # What came after its planner read the clock may be later by a right clock too, if the planner was paused.
+    seen = max(p.time, p.ref.sealed or p.time, parent.time if has_seen_parent else p.ref.updated)
+    latest = clock if seen - clock > CLOCKS_AGREE else max(clock, datetime.fromtimestamp(time.time(), UTC))
+    if stamp - latest <= CLOCKS_AGREE:
+        return stamp, None
+    return stamp, after_seal if after_seal - clock <= CLOCKS_AGREE else clock
 
 
 async def _chain(
@@ -217,15 +218,13 @@ async def _chain(
             for line in (*parent.taken, *p.merged)
             if line in forks or line in ref.origins
         }
-        # What has landed since it was planned may be later by a right clock too.
-        follows = max(p.time, parent.time if parent_id == p.ref.head else p.ref.updated)
-        clock = await _clock(commits, p, waited.get(id(p), timedelta()), ref)
+        stamp, own_time = _times(p, waited.get(id(p), timedelta()), ref, parent, parent_id == p.ref.head)
         parent = StoredCommit(
             parents=(parent_id, p.source) if p.source else (parent_id,),
             op_id=p.op_id,
             author=p.author,
             message=p.message,
-            time=max(p.time, clock, parent.time + TICK),
+            time=stamp,
             added=counts.added,
             unchanged=counts.unchanged,
             line=ref.line,
@@ -243,10 +242,11 @@ async def _chain(
             token=p.token,
             packs=[*(prepared.packs if prepared else ()), *p.kept_packs()],
             taken=taken,
-            clock=clock_after(parent, clock, follows),
+            clock=clock_after(parent, own_time),
             detached=p.detached,
             reverted=p.reverted,
-            after=ref.sealed if ref.sealed and ref.sealed > parent.time else None,
+            after=ref.sealed if own_time or (ref.sealed and ref.sealed > parent.time) else None,
+            own_time=own_time,
             last_detach=last_detach(parent_id, parent, ref.line),
         )
         parent_id = pack.pointer("", len(chain))

@@ -142,11 +142,11 @@ class Swaps:
                     break  # Its planner may have a deputy.
                 await self._errands.post(self._refs, name, Notice(first.op_id, first.lease, seconds))
                 continue
-            if sealed and (ref.sealed, ref.polled) != sealed and not posted:
+            if sealed and [ref.sealed] != sealed and not posted:
                 await post(self._refs, name, self._notice_to_readers(proposals[0]))
                 sealed = None
                 continue
-            sealed = ref.sealed, ref.polled
+            sealed = [ref.sealed]
             batch = await build(self._commits, ref, current.revision, proposals, flight.came)
             if batch is None or await self._swap(
                 batch, current.revision, posted=posted, is_over=posted == outlasted

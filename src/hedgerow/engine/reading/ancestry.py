@@ -49,9 +49,9 @@ async def walk(
     limit = min(limit, MAX_PAGE)
     if waiting and limit > _SHORT_PAGE:
         # With its sources, the line that matters is the one that merges, and it makes half of the page.
-        start = max(waiting.values(), key=lambda commit: (len(commit.parents), commit.time))
+        start = max(waiting.values(), key=lambda commit: (len(commit.parents), commit.stamp))
         await _read_ahead(commits, start.id, limit // 2 if merged else limit, merged)
-    order = [(-commit.time.timestamp(), commit.id) for commit in waiting.values()]
+    order = [(-commit.stamp.timestamp(), commit.id) for commit in waiting.values()]
     heapq.heapify(order)
     page: list[Commit] = []
     while order and len(page) < limit:
@@ -59,7 +59,7 @@ async def walk(
         for parent in page[-1].parents[: None if merged else 1]:
             if parent not in waiting:
                 waiting[parent] = await commits.describe(parent)
-                heapq.heappush(order, (-waiting[parent].time.timestamp(), parent))
+                heapq.heappush(order, (-waiting[parent].stamp.timestamp(), parent))
     return page, list(waiting)
 
 

@@ -66,7 +66,7 @@ async def history(
         async for cell, writes in pace.each(cells.items())
         for each in await sample.origins(head, version, cell, writes, cuts)
     ]
-    origins.sort(key=lambda each: each[0].commit.time, reverse=True)
+    origins.sort(key=lambda each: each[0].commit.stamp, reverse=True)
     return sorted(origins, key=lambda each: (each[0].producer or "", each[0].key or ""))
 
 
@@ -292,7 +292,7 @@ async def earlier_commits(commits: Commits, head: Pointer, addresses: I64) -> As
 
 
 def _time(commit: Commit) -> datetime:
-    return commit.time
+    return commit.stamp
 
 
 def _is_merge(write: _Write) -> bool:

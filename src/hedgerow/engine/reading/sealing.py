@@ -3,8 +3,6 @@
 A commit is stamped before it lands, and its writer may pause in between for any time. So a reader who finds no commit
 as late as the time in question notes that time in the ref. That fails every swap which is under way, and all later
 commits are stamped after it, whatever their writer's clock. A reader who cannot do that gets no answer.
-
-A log up to the present names no time, and only polls. That is the same, but no writer follows a poll that is far ahead.
 """
 
 import asyncio
@@ -14,7 +12,7 @@ from msgspec.structs import replace
 
 from hedgerow.api import limits
 from hedgerow.engine.core import Engine
-from hedgerow.engine.landing.batch import CLOCKS_AGREE, POLLS_AGREE
+from hedgerow.engine.landing.batch import CLOCKS_AGREE
 from hedgerow.engine.landing.notices import RESERVED, Notice, outlast
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
@@ -33,7 +31,7 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
     """The head, once all that may yet land on it must be later than `time`. The last time of all means now."""
     limits.check_ref_name(name)
     now, outlasted = await engine.now(), None
-    time = now if (is_poll := time == _NOW) else time
+    time = now if time == _NOW else time
     while True:
         fence, entries, (posted,), _ = await directory.read(engine, [name], [RESERVED + name])
         if (ref := ref_in(entry := entries[name])) is None:
@@ -41,15 +39,11 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
         assert entry
         if ref.kind != "branch" or (ref.sealed and ref.sealed >= time):
             return ref.head
-        if is_poll and ref.polled and timedelta() <= ref.polled - time <= POLLS_AGREE:
-            return ref.head
-        if await _is_behind_head(engine, ref, time, is_poll):
+        if await _is_behind_head(engine, ref, time):
             return ref.head
         if time - now > CLOCKS_AGREE:
             refusal = InvalidInput if time - now > _SOON else Unavailable
             raise refusal(f"{time} has yet to come: the store's clock reads {now}")
-        if not is_poll and time - max(ref.updated, ref.sealed or ref.updated) > POLLS_AGREE:
-            await _require_disks_assent(engine, ref, time, now)
         if time > now:  # It may have passed by the caller's clock.
             await asyncio.sleep((time - now).total_seconds())
             now = time
@@ -58,14 +52,12 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
             await outlast(engine.refs, decode(posted.value, type=Notice), lambda: True)
             outlasted = posted
             continue
-        key, sealed = records.REF + name, replace(ref, polled=time) if is_poll else replace(ref, sealed=time)
+        key, sealed = records.REF + name, replace(ref, sealed=time, leaving=False)
         guards = {key: entry.revision, RESERVED + name: posted.revision if posted else 0, **fence.guard()}
         try:
             if engine.role:
                 raise Unauthorized("this is a backup, or is being restored from one")
-            if await engine.refs.commit(
-                guards, {key: encode(replace(sealed, leaving=False)), RESERVED + name: None}
-            ):
+            if await engine.refs.commit(guards, {key: encode(sealed), RESERVED + name: None}):
                 return ref.head
         except (Unauthorized, Unavailable) as error:
             if type(error) in (Unauthorized, Unavailable):
@@ -76,21 +68,8 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
             raise
 
 
-async def _require_disks_assent(engine: Engine, ref: Ref, time: datetime, now: datetime) -> None:
-    """A seal by a fast clock would date all the branch's later commits in the future."""
-    if time - (by_disk := now + await engine.commits.disk_lead()) > POLLS_AGREE:
-        raise InvalidInput(
-            f"{time} has yet to come by the clock of the store's disk, which reads {by_disk}. "
-            f"Correct that clock or this host's, or name the commit {ref.head}, which is the branch's head"
-        )
-
-
-async def _is_behind_head(engine: Engine, ref: Ref, time: datetime, is_poll: bool) -> bool:
+async def _is_behind_head(engine: Engine, ref: Ref, time: datetime) -> bool:
     """In a leap the writers' own clocks decide, so there the head must be later by those."""
     if (head := await engine.commits.get(ref.head)).time < time:
         return False
-    return (
-        is_poll
-        or bool(head.clock and head.clock > time)
-        or not await is_in_leap(engine.commits, ref.head, time)
-    )
+    return bool(head.clock and head.clock > time) or not await is_in_leap(engine.commits, ref.head, time)

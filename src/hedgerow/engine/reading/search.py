@@ -23,9 +23,9 @@ LEAP = timedelta(days=30)
 
 
 async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer | None:
-    """The head as it was at this time, by the stamps. A wrong clock can only have it refused, but in a leap.
+    """The head as it was at this time, by the stamps. It is refused where the writers' own clocks say otherwise.
 
-    A commit that was stamped by a fast clock passes its time on to those that follow. They record their own clocks.
+    A fast clock's stamp or seal passes its time on to the commits that follow. Only in a leap do their clocks answer.
     """
     commits = engine.commits
     if (await commits.get(head)).time <= time:
@@ -34,16 +34,22 @@ async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer
     late, now = await commits.get(following), await engine.now()
     stamped = next(iter(late.parents), None)
     since = (await commits.get(stamped)).time if stamped else None
-    if since == time or (late.after and time <= late.after <= now + CLOCKS_AGREE):
+    if time in (since, late.after):
         return stamped
     newest = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
     if newest and (clock := (await commits.get(newest)).clock) and not (since and clock < since):
         found = await earliest(commits, newest, _test(commits, lambda commit: commit.clock == clock))
-        if found == newest and late.time - now > LEAP and await is_in_leap(commits, head, time):
+        made = await commits.get(found)
+        # A reader may have had an answer before it landed, if the time was sealed by then.
+        is_last = (found == newest or clock == time) and not (made.after and made.after >= time)
+        if is_last and late.time - now > LEAP and await is_in_leap(commits, head, time):
             return found
-        if (stamp := (await commits.get(found)).time) > time:
-            raise _disagreement(time, found, stamp, f"its writer's clock read {clock}", stamped)
-    if late.time - now > CLOCKS_AGREE:
+        if made.time > time:
+            raise _disagreement(time, found, made.time, f"its writer's clock read {clock}", stamped)
+    if late.own_time and late.own_time <= time:
+        raise _disagreement(time, following, late.time, f"its writer's clock read {late.own_time}", stamped)
+    known_until = late.after if late.after and late.after > time else late.time
+    if min(known_until, late.own_time or known_until) - now > CLOCKS_AGREE:
         raise _disagreement(time, following, late.time, f"the store's clock reads {now}", stamped)
     return stamped
 
@@ -104,7 +110,7 @@ async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merge
     if merged:
         written = await provenance.known_writers(engine, head, addresses)
         found |= {commit.id: commit for commit, _ in written.values()}
-    return sorted(found.values(), key=lambda commit: commit.time, reverse=True)
+    return sorted(found.values(), key=lambda commit: commit.stamp, reverse=True)
 
 
 async def _leaves_as_it_was(engine: Engine, merge: Commit, ids: pa.Array, turned: I64) -> bool:

@@ -18,13 +18,13 @@ class Past:
     def __init__(self, store: Store, head: str, past_subsets: bool = True) -> None:
         self._log, self._past_subsets = store.log(head, merged=True), past_subsets
         self._reached = {head}
-        self._time: datetime | None = None
+        self._stamp: datetime | None = None
 
     def has(self, commit: Commit) -> bool:
-        while commit.id not in self._reached and not (self._time and self._time < commit.time):
+        while commit.id not in self._reached and not (self._stamp and self._stamp < commit.stamp):
             if (each := next(self._log, None)) is None:
                 break
-            self._time = each.time
+            self._stamp = each.stamp
             if each.id in self._reached and (self._past_subsets or not each.is_subset):
                 self._reached.update(each.parents)
         return commit.id in self._reached
@@ -53,7 +53,7 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
     theirs = {twin.theirs: commit_at(target, twin.theirs) for twin in twins}
     holders = list[Past]()
     for twin in sorted(
-        twins, key=lambda it: (commits[it.ours][0].time, theirs[it.theirs].time), reverse=True
+        twins, key=lambda it: (commits[it.ours][0].stamp, theirs[it.theirs].stamp), reverse=True
     ):
         if any(each.has(theirs[twin.theirs]) for each in holders):
             continue
@@ -65,10 +65,10 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
 
 def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
     """Those that a subset leaves out on every way from a base to the pin."""
-    ends = {each.id: each.time for each in filtered_from(store, base)}
+    ends = {each.id: each.stamp for each in filtered_from(store, base)}
     left, oldest = ids, min(ends.values())
-    for commit, here in _ways(store, pin, ids, lambda it: it.id in ends or it.time < oldest):
-        if commit.time < oldest or not (left := left - here):
+    for commit, here in _ways(store, pin, ids, lambda it: it.id in ends or it.stamp < oldest):
+        if commit.stamp < oldest or not (left := left - here):
             break
     return left
 

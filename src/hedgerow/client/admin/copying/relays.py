@@ -56,7 +56,7 @@ def refuse_skipping(
     """
     names = {ref.head: ref.name for ref in ours if others and twins.noted(ref)}
     past, carried = Past(source, pin.id), [Past(source, each.id) for each in bases]
-    commits = sorted((commit_at(source, head) for head in names), key=lambda each: each.time)
+    commits = sorted((commit_at(source, head) for head in names), key=lambda each: each.stamp)
     skipped = [it.id for it in commits if past.has(it) and not any(each.has(it) for each in carried)]
     for column, ids in removals(source, skipped).items():
         ids -= withdrawn(pin, ids)
@@ -93,7 +93,7 @@ def lacks(
     ancestors = {
         head: it for head in heads for it in islice(filter(past.has, filtered_from(source, head)), 1)
     }
-    commits = sorted(set(ancestors.values()), key=lambda each: each.time, reverse=True)
+    commits = sorted(set(ancestors.values()), key=lambda each: each.stamp, reverse=True)
     corrected = set(_corrected(source, pin, commits, bases))
     copies = {ref.head for ref in ours if twins.noted(ref)} - corrected
     later = {

@@ -1,0 +1,22 @@
+# One seal, and two times for a commit
+
+**Problem.** [Answers about a time](answers-about-a-time.md) left two wrong answers. After `snapshot(at=now)` by a clock that was set forward, later commits were dated in the future. And after `log(since=)` by such a clock, a commit could land in the span that it had covered, so a poller missed it.
+The two tests demanded opposite dates from the same clocks: one field was both the order of commits and their date.
+
+| option | verdict |
+| --- | --- |
+| Seals, polls, and the disk's clock between them, as in 0.8.0 | Each trades one wrong answer for the other. A host that is set forward takes its disk with it. |
+| Questions never write | In a folder on busy cores, a poller missed 18 of 684 commits, against 0 of 632 with the write. |
+| Refuse times after the last commit, as Delta Lake does | Not built. `at=now` and `since` are the common questions. |
+| **One seal for every question. A stamp orders, and `time` dates** | Chosen. Polls and the disk's clock are deleted. |
+
+- `time` is the stamp unless the writer's clock was over 2 s behind it. With the bare reading, right clocks would give a log whose times do not rise, and `at=commit.time` would often give the parent.
+- The stamp keeps the old field's place in answers. Clients of 0.8.0 filter `since` by that field, so their pollers miss nothing either. They show the stamp as the date.
+- A writer that was paused after it read its clock also finds a later stamp or seal. That is no disagreement, so the queue's clock is asked too, unless the planner had already seen that stamp.
+- 0.8.0 raised a recorded clock to the seal, which kept answers by recorded clocks from changing. But then, once a fast seal had passed, the span before it got the old head with no word. Now the reading is kept as it is, and the commit records the seal beside it.
+
+**A wrong guess.** We first stamped a proposal anew whenever a seal had overtaken it, as 0.8.0 did for polls. Readers of the present then saw no commit between the first and the last, in all four seeds of `test_late_stamps.py`. Just after the seal is enough.
+
+**Price.** One `log(since=)` by a clock a year ahead has `at=` and `until=` refused on that branch for that year. Name a commit, or give its `stamp`. A slow writer looks the same, so it can turn an answer into a refusal, though never into another answer.
+
+**Left.** A wrong clock gives its own commits wrong dates.
