@@ -76,32 +76,26 @@ db.execute("INSERT INTO steps VALUES ('late')")
 """
 
 
-@pytest.mark.parametrize(
-    "shares_locks",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows it")
-        ),
-    ],
-)
-def test_so_does_one_on_another_host_which_shares_no_memory_with_it(tmp_path, monkeypatch, shares_locks):
-    """Or else this release does not write until that process has ended."""
+@pytest.mark.parametrize("shares_locks", [True, False])
+def test_one_on_another_host_is_waited_for_if_its_lock_shows(tmp_path, monkeypatch, shares_locks):
+    """With no lock it leaves the same files as if killed. All is kept but what it writes after the upgrade."""
     monkeypatch.setattr(mounts, "_LOCAL_TYPES", set())
     command = [sys.executable, "-c", OLD_PROCESS, tmp_path / "refs.sqlite", SCHEMA, str(shares_locks)]
     refs = SqliteRefs(tmp_path / "refs.sqlite")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as old:
         old.stdout.readline()
         (tmp_path / "refs.sqlite-shm").unlink()
-        try:
+        if shares_locks:
+            with pytest.raises(Unavailable, match="an earlier release"):
+                asyncio.run(refs.commit({}, {"early": b""}))
+            assert not (tmp_path / "refs.turns").exists()
+        else:
             asyncio.run(refs.commit({}, {"early": b""}))
-        except Unavailable as refusal:
-            assert "an earlier release" in str(refusal) and not (tmp_path / "refs.turns").exists()
         old.communicate(b"\n", 60)
     asyncio.run(refs.commit({}, {"new": b""}))
-    before, late = asyncio.run(refs.get("before", "late"))
+    kept = {key for key, _ in asyncio.run(refs.scan("", "~", 9))}
     refs.disconnect()
-    assert before and (late or old.returncode)
+    assert kept == {"before", "late" if shares_locks else "early", "new"}
 
 
 def commit_as_060_to_080(db, key):

@@ -103,15 +103,17 @@ def test_not_so_where_another_host_could_have_copied_it(data, monkeypatch, reque
 
 
 @pytest.mark.usefixtures("anchor")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until it deletes, `mv` is as any reader")
-def test_an_object_that_is_confirmed_during_the_move_is_on_the_new_disk(data, tmp_path):
-    objects, before, during = FolderObjects(data / "objects"), object_name(1, b"1"), object_name(1, b"2")
+def test_a_move_keeps_what_was_confirmed_before_its_copy_and_nothing_is_confirmed_after_it(data, tmp_path):
+    """Until it deletes, `mv` is as any backup, so the node must confirm what the deletion then takes."""
+    objects = FolderObjects(data / "objects")
+    before, during, after = (object_name(1, content) for content in (b"1", b"2", b"3"))
     asyncio.run(objects.put(before, b"1"))
     moved = shutil.copytree(data, tmp_path / "other disk")
-    with suppress(OSError, Unavailable):
-        asyncio.run(objects.put(during, b"2"))
-        shutil.rmtree(data)
-        assert FolderObjects(moved / "objects").holding([before, during]) == {before, during}
+    asyncio.run(objects.put(during, b"2"))
+    shutil.rmtree(data)
+    with pytest.raises((OSError, Unavailable), match="Restart the node"):
+        asyncio.run(objects.put(after, b"3"))
+    assert FolderObjects(moved / "objects").holding([before, during, after]) == {before}
 
 
 def delete(folder):
