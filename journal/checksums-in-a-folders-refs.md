@@ -14,6 +14,7 @@
 - The revision is added to the checksum in SQL, where it is drawn. So a batch stays one statement, and a damaged revision shows too.
 - The plan was to check the trees only before a collection, `check` and `backup`. But then a hidden pin is `NotFound`, and its name can be taken again. So a process also checks them as it opens the folder.
 - SQLite takes a damaged frame for the torn end of a WAL, and drops it with all later commits. Marks show that only if a stamp is among them. Our writers sync the WAL's index, which says how many frames committed, so we verify those before SQLite recovers. It must be before: a recovery rewrites the index, and a second try would pass.
+- The check first drops its connection's cached pages. Our first version did not, and passed a flip that the process's other connection would have read.
 - The new column fails the commits of 0.6.0 to 0.8.0. At first any commit added it. But a reader commits seals and bundles, and would have shut out an earlier release's writers. So it comes with the change of the store's record.
 
 **Flips.** Each is one bit, in a copy of a folder of 300 keys. Half of the drawn ones lie in the headers of pages or frames. Every bit of each file's header and of the schema was flipped too.

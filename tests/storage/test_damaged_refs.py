@@ -138,3 +138,15 @@ def test_a_process_that_has_the_folder_open_neither_collects_nor_vouches_after_d
         with pytest.raises(hedgerow.HedgerowError, match=r"refs\.sqlite is damaged"):
             call()
     assert objects(folder) >= before
+
+
+def test_nor_after_a_flip_in_a_page_that_its_writing_connection_has_cached(tmp_path):
+    """Its other connection, which the collector reads by, would see the flip."""
+    refs = SqliteRefs(tmp_path / "refs.sqlite")
+    asyncio.run(refs.commit({}, {"ref/run-42": b"head"}))
+    asyncio.run(refs.verify())
+    wal = tmp_path / "refs.sqlite-wal"
+    flip(wal, 8 * wal.read_bytes().rindex(b"ref/run-42"))
+    with pytest.raises(hedgerow.HedgerowError, match="is damaged"):
+        asyncio.run(refs.verify())
+    refs.disconnect()

@@ -48,6 +48,7 @@ def checked(rows: Iterable[tuple[Any, ...]]) -> Iterator[tuple[str, Entry]]:
 
 def require_sound_trees(db: sqlite3.Connection) -> None:
     """Raise unless every row can be found by its key, and no revision will be given again."""
+    db.execute("PRAGMA shrink_memory")  # Other connections read the file, and not this one's cached pages.
     if (found := db.execute("PRAGMA integrity_check(1)").fetchall()) != [("ok",)]:
         raise sqlite3.DatabaseError(found[0][0].splitlines()[-1])
     query = "SELECT one, revision >= (SELECT coalesce(max(revision), 0) FROM refs) FROM clock"
