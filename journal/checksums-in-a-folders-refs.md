@@ -25,11 +25,11 @@
 | A killed writer's `-wal` | 2,588 | 0 | 2,588 | 0 |
 | Its `-shm` | 1,288 | 1,288 | 0 | 0 |
 
-In 500 more, of a store in which only a pin held a clip, `gc` deleted nothing that the pin needed. `tests/storage/test_damaged_refs.py` has smaller sweeps.
+In 500 more, of a store in which only a pin held a clip, `gc` deleted nothing that the pin needed. Nor did it in 300 under a process that had the folder open: 218 collections were refused, and no read was wrong. `tests/storage/test_damaged_refs.py` has smaller sweeps.
 
 **A wrong guess.** We meant to advise `REINDEX; VACUUM`. It mended 639 of the 6,696, and gave 9 others wrong answers that no check could then see. So the advice is a backup.
 
 **Cost.** A cycle of branch, import of 100 rows, merge and delete, in memory on three cores, five runs of 300 in turn: medians of 12.1 to 13.5 ms with 0.8.0, and 12.1 to 13.8 ms now. That is within the noise.
 The check at opening took 0.9 ms for 1,000 rows, and 128 ms for 100,000. With every row's checksum, it took 2.8 and 269 ms.
 
-**Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that has the folder open can miss a key that is damaged meanwhile, until its next check.
+**Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that has the folder open can miss a key that is damaged meanwhile, until its next check. We saw that fail an assertion, and hold a read for ever. So after any sign of damage, each call now checks first.

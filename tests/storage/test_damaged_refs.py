@@ -147,6 +147,7 @@ def test_nor_after_a_flip_in_a_page_that_its_writing_connection_has_cached(tmp_p
     asyncio.run(refs.verify())
     wal = tmp_path / "refs.sqlite-wal"
     flip(wal, 8 * wal.read_bytes().rindex(b"ref/run-42"))
-    with pytest.raises(hedgerow.HedgerowError, match="is damaged"):
-        asyncio.run(refs.verify())
+    for call in refs.verify, lambda: refs.get("ref/run-42"), lambda: refs.commit({"ref/run-42": 0}, {}):
+        with pytest.raises(hedgerow.HedgerowError, match="is damaged"):
+            asyncio.run(call())
     refs.disconnect()

@@ -59,6 +59,8 @@ class SqliteRefs:
         """That of the connection."""
         self._copy: SqliteCopy | None = None
         self._has_existed = self._is_fenced = self._is_replaced = self._writes_checksums = False
+        self._is_suspect = False
+        """Whether damage has shown since the last check. The next call then checks first, since a key may be hidden."""
         _all.add(self)
 
     async def get(self, *keys: str) -> list[Entry | None]:
@@ -73,6 +75,8 @@ class SqliteRefs:
         return await self._select(query, (start, end, limit), limit, most_bytes)
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        if self._is_suspect:
+            await self.verify(reads_rows=False)
         return await self._commits.submit(_Commit(sqlite_commits.spell(guards, changes), STORE in changes))
 
     async def verify(self, *, reads_rows: bool = True) -> None:
@@ -80,6 +84,7 @@ class SqliteRefs:
         check = sqlite_checks.require_sound if reads_rows else sqlite_checks.require_sound_trees
         with stalls.waiting(self._path.parent, "read refs"):
             await self._run(lambda: self._read(check))
+        self._is_suspect = False
 
     async def lives(self) -> list[Life | None]:
         return []
@@ -118,6 +123,8 @@ class SqliteRefs:
             with closing(db.execute(query, arguments)) as rows:
                 return up_to_bytes(sqlite_checks.checked(rows), most_bytes)
 
+        if self._is_suspect:
+            await self.verify(reads_rows=False)
         with _reading:
             is_quick = most <= _QUICK_KEYS and not self._is_replaced
             found = self._database.read_at_once(select) if self._database and is_quick else None
@@ -146,6 +153,7 @@ class SqliteRefs:
                     return work()
                 except (sqlite3.DatabaseError, OSError, UnicodeDecodeError) as error:
                     if _shows_damage(error):
+                        self._is_suspect = True
                         self._turns.require_present()
                         raise HedgerowError(
                             f"{self._path} is damaged: {error}. Restore a backup to a new folder"
