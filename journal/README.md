@@ -77,7 +77,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [founding-once](founding-once.md) | Empty disks found a cluster only where that can be recorded, or by a command. | Stands |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
-| [answers-about-a-time](answers-about-a-time.md) | A time is answered only behind a later head or a seal. | Stands |
+| [answers-about-a-time](answers-about-a-time.md) | A time is answered only behind a later head or a seal. | In part: polls and the disk's clock are gone. |
+| [one-seal](one-seal.md) | Every question seals. A stamp orders commits, and the writer's clock dates them. | Stands |
 | [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
 | [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | In part: seats now go by machine. |
 | [cut-links](cut-links.md) | A node that is cut off declines work, and callers avoid one that failed. The leader stays. | Stands |
