@@ -42,7 +42,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [copy-refuses-old-payloads](copy-refuses-old-payloads.md) | A copy refuses to send a payload that the earlier copy kept back. | Replaced: a copy carries content. |
 | [copy-carries-content](copy-carries-content.md) | A copy merges the pins that both stores have, and writes the pin's content over them. | Stands |
 | [notes-that-versions-share](notes-that-versions-share.md) | Notes of reverts and detaches are typed, in tries that versions share. | Stands |
-| [what-a-copy-cannot-know](what-a-copy-cannot-know.md) | A copy names the fields with replaced words, and every pin that it cannot correct. | Stands |
+| [what-a-copy-cannot-know](what-a-copy-cannot-know.md) | A copy names the fields with replaced words, and every pin that it cannot correct. | In part: doubtful cuts are refused. |
+| [doubtful-cuts](doubtful-cuts.md) | A cut that may hold replaced words is refused, and no word is searched for. | Stands |
+| [a-copy-refuses-what-it-cannot-carry](a-copy-refuses-what-it-cannot-carry.md) | Stale values, doubtful cuts and undos that would stay behind stop a copy before it pins. | Stands |
 
 ## The index
 

@@ -23,6 +23,19 @@ class InvalidInput(HedgerowError):
 
 
 @public()
+class LeftBehind(InvalidInput):
+    """A copy cannot carry the withdrawal of `ids`, or by column the detach of the ids in `detached`."""
+
+    def __init__(self, message: str, ids: list[str], detached: dict[str, list[str]]) -> None:
+        super().__init__(message)
+        self.ids = ids
+        self.detached = detached
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return LeftBehind, (str(self), self.ids, self.detached)
+
+
+@public()
 class Unauthorized(HedgerowError):
     """The token is not valid or not allowed to do this, or the branch is protected. This try wrote nothing.
 

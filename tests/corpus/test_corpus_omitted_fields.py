@@ -181,12 +181,12 @@ def test_an_omitted_field_keeps_what_was_written_during_the_import(lab):
     assert rows["a"] == {"text": "new", "note": "theirs"}
 
 
-def test_a_supervision_keeps_its_other_fields_but_for_replaced_words(lab):
+def test_a_supervision_keeps_its_other_fields_but_for_the_alignment_of_replaced_text(lab):
     more = {"channel": 1, "alignment": {"word": [["secret", 0, 1]]}, "custom": {"raw": "secret", "snr": 3}}
     [before] = correct(lab, cut(ONE | {"text": "secret"} | more))["a"]["supervisions"]
     assert correct(lab, cut({"speaker": "bo"}))["a"]["supervisions"] == [before | {"speaker": "bo"}]
     [after] = correct(lab, cut({"text": "gone"}))["a"]["supervisions"]
-    assert after["channel"] == [1] and "snr" in after["custom"] and "secret" not in str(after)
+    assert after == before | {"speaker": "bo", "text": "gone", "alignment": None}
 
 
 def test_a_dropped_supervision_takes_its_words_from_the_row(lab):

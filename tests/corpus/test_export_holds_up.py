@@ -1,6 +1,5 @@
 """An export that succeeds is on the disk, has no replaced word, and loads in its toolkit or says what will not."""
 
-import gzip
 import os
 from decimal import Decimal
 
@@ -8,10 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from corpora import jsonl, wav, write
+from corpora import wav
 
 import hedgerow
-from hedgerow.corpus import export_snapshot, import_corpus
+from hedgerow.corpus import export_snapshot
 from hedgerow.corpus.output import Output
 from hedgerow.storage import syncing
 
@@ -40,40 +39,6 @@ def test_the_descriptor_that_syncs_it_is_open_before_the_first_write(store, tmp_
     monkeypatch.setattr(syncing, "ctypes", type("ctypes", (), {"CDLL": lambda *_, **__: Library()}))
     export_snapshot(store.snapshot("main"), tmp_path / "out", "parquet")
     assert len(synced) == 1 and synced == before
-
-
-@pytest.mark.parametrize(
-    "custom",
-    [
-        {"scores": {"smith": 0.8}},
-        {"smith": True},
-        {"phone": 5551234},
-        {"a": [{"b": 5551234.0}]},
-        {"kw_smith": 1},
-    ],
-    ids=["key", "name", "integer", "float", "underscore"],
-)
-def test_a_replaced_word_is_in_no_key_or_number(store, tmp_path, custom):
-    source = {"type": "file", "channels": [0], "source": "a.wav"}
-    recording = {
-        "id": "r",
-        "sources": [source],
-        "sampling_rate": 16000,
-        "num_samples": 16000,
-        "duration": 1.0,
-    }
-    part = {"id": "a", "start": 0.0, "duration": 1.0}
-    said = part | {
-        "recording_id": "r",
-        "text": "call Smith at 5 on 0555-1234",
-        "custom": custom | {"snr": 31.5},
-    }
-    cut = part | {"channel": 0, "type": "MonoCut", "recording": recording, "supervisions": [said]}
-    import_corpus(store, write(tmp_path / "c", {"a.wav": wav(1, 1), "cuts.jsonl": jsonl(cut)}), "main")
-    store.branch("main").import_rows({"id": ["a"], "text": ["call NAME at five on NUMBER"]}, replace=True)
-    export_snapshot(store.snapshot("main"), tmp_path / "out", "lhotse")
-    text = gzip.decompress((tmp_path / "out/cuts.jsonl.gz").read_bytes()).decode().lower()
-    assert [word for word in ("smith", "5551234", "31.5") if word in text] == ["31.5"]
 
 
 KEYS = {

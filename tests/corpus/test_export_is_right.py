@@ -42,7 +42,7 @@ def load_cut(lab, *texts):
         (["x", "y"], {}, {}, [("x", "A", 1, True), ("y", "A", 1, True)]),
         (["x"], {"text": "new", "speaker": "B"}, {}, [("new", "B", 1, False)]),
         (["x"], {"text": "new"}, {"columns": ["supervisions"]}, [("new", "A", 1, False)]),
-        (["x", "y"], {"speaker": "B"}, {}, [("x", "B", 1, True), ("y", "B", 1, True)]),
+        (["x", "y"], {"speaker": "B"}, {}, [("x", "B", 1, False), ("y", "B", 1, False)]),
         (["x", "y"], {"text": "new"}, {}, [("new", "A", 2, False)]),
         (["x", "y"], {"text": None}, {}, [(None, "A", 1, False)] * 2),
         (["x"], {}, {"text_column": ""}, [(None, "A", 1, False)]),

@@ -267,10 +267,10 @@ def test_a_key_that_was_attached_stays_while_its_neighbour_is_refreshed(store):
     assert found == {"two/x": ["new", "new"], "two/y": ["by hand", "new"]}
 
 
-def test_a_copy_has_no_stale_values(store, tmp_path):
+def test_a_copy_as_stored_has_no_stale_values(store, tmp_path):
     run(store), correct(store, "new")
     store.pin("main", "pin")
-    assert store.copy("pin", hedgerow.connect(tmp_path / "other")).stale_counts() == {}
+    assert store.copy("pin", hedgerow.connect(tmp_path / "other"), as_stored=True).stale_counts() == {}
 
 
 def test_a_search_looks_only_at_what_came_since_the_last_run(embedded, monkeypatch):

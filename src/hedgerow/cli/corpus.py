@@ -19,6 +19,7 @@ from hedgerow.client.links.buckets import SCHEME
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.times import UNITS
+from hedgerow.corpus.trimming import WORDS
 from hedgerow.corpus.types import FORCED_TYPES
 from hedgerow.corpus.writers import WRITERS
 
@@ -174,6 +175,9 @@ def attach(
 )
 @click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
 @click.option("--text-column", metavar="NAME", help="The column or key that is the transcript; '' for none.")
+@click.option(
+    "--words", type=click.Choice(WORDS), help="Which count in a Lhotse row that may hold replaced words."
+)
 @click.option("--whole-recordings", is_flag=True, help="Write a segment's whole recording, not its part.")
 @click.option("--shard-mib", type=click.IntRange(1), default=512, help="Size of each shard. Default: 512.")
 @store_option

@@ -8,7 +8,7 @@ from typing import Any
 import click
 
 from hedgerow.cli.output import JSON_MODE, describe, echo_json, exact, safe
-from hedgerow.errors import Conflict, EnrichmentFailed, Unavailable
+from hedgerow.errors import Conflict, EnrichmentFailed, LeftBehind, Unavailable
 
 EXIT_FAILED = 1  # 2 is click's, for a mistyped command line
 EXIT_CONFLICT = 3
@@ -37,6 +37,8 @@ def _details(error: Exception) -> dict[str, Any]:
         return {"op_id": error.op_id}
     if isinstance(error, EnrichmentFailed):
         return {"total": error.total, "failures": error.failures}
+    if isinstance(error, LeftBehind):
+        return {"left_behind": error.ids, "detaches_left_behind": error.detached}
     return {}
 
 

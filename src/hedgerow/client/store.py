@@ -265,13 +265,18 @@ class Store:
         to: "Store",
         name: str | None = None,
         progress: Callable[[int], object] = lambda _: None,
+        *,
+        as_stored: bool = False,
     ) -> Snapshot:
-        """Copy a pin to another store, with the same digest. Safe to rerun. `progress` gets the rows done."""
+        """Copy a pin to another store, with the same digest. Safe to rerun. `progress` gets the rows done.
+
+        Unless `as_stored`, it refuses cuts that may hold replaced words, stale values, and undos that it cannot carry.
+        """
         from hedgerow.client.admin.copying import copy
 
         if not isinstance(to, Store):
             raise InvalidInput(f"a pin is copied to a store from hedgerow.connect, not to {to!r:.80}")
-        return copy(self, pin, to, pin if name is None else name, progress)
+        return copy(self, pin, to, pin if name is None else name, progress, as_stored)
 
     def backup(
         self,

@@ -17,7 +17,6 @@ import random
 import re
 import tarfile
 import tempfile
-import warnings
 from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -353,8 +352,7 @@ class History:
                 heard.update(SECRET.findall(f"{request} {data and data.to_pylist()}"))
             return exchange(session, request, data)
 
-        with patch.object(Session, "exchange", overheard), warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "the copy .* left behind")
+        with patch.object(Session, "exchange", overheard):
             yield heard
 
     def copy(self, sender, name, receiver):
@@ -366,9 +364,17 @@ class History:
                     raise Stopped
 
             with suppress(Stopped):
-                return sender.copy(name, receiver, progress=stop)
+                return self.copy_all_the_same(sender, name, receiver, progress=stop)
             self.tally["stops"] += 1
-        return sender.copy(name, receiver)
+        return self.copy_all_the_same(sender, name, receiver)
+
+    def copy_all_the_same(self, sender, name, receiver, **options):
+        try:
+            return sender.copy(name, receiver, **options)
+        except hedgerow.LeftBehind:
+            assert name not in {each.name for each in receiver.refs()}, "exact"
+            self.tally["left behind"] += 1
+            return sender.copy(name, receiver, as_stored=True, **options)
 
     def earlier(self, at, name):
         """The pins of a store that one of them grew from, with itself and the subsets of its past."""

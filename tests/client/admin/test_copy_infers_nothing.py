@@ -143,7 +143,7 @@ def test_a_withdrawal_that_returns_by_another_way_is_named(two, tmp_path, name):
     team.copy("some", two.laptop)
     two.laptop.merge("some", "main")
     two.work.remove(["a"])
-    with pytest.warns(UserWarning, match="withdrawal of 'a'"):
+    with pytest.raises(hedgerow.LeftBehind, match="withdrawal of 'a'"):
         two.send(back=True)
 
 
@@ -159,12 +159,12 @@ def test_so_is_a_detach_that_cannot_be_carried(two, how):
     two.send()
     two.lab.pin("early", "work")
     for _ in range(2):
-        with pytest.warns(UserWarning, match="the detach of 'p/k' from 'a', which .* detach them") as caught:
+        with pytest.raises(hedgerow.LeftBehind, match="the detach of 'p/k' from 'a', which") as caught:
             two.lab.copy("work", two.laptop)
-        assert (caught[0].message.ids, caught[0].message.detached) == ([], {"p/k": ["a"]})
+        assert (caught.value.ids, caught.value.detached) == ([], {"p/k": ["a"]})
+        two.lab.copy("work", two.laptop, as_stored=True)
 
 
-@pytest.mark.filterwarnings("error:the copy")
 def test_but_not_one_that_was_carried(two):
     two.trunk.import_rows({"id": ["a", "b"], "payload": [b"1", b"1"]})
     two.trunk.attach("p", {"id": ["a", "b"], "k": [1, 1]})

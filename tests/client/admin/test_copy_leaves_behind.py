@@ -1,7 +1,7 @@
-"""The command ends with status 1 where a copy cannot carry the withdrawal of a sample that another copied pin shows."""
+"""A copy is refused where it cannot carry the withdrawal of a sample that another copied pin shows."""
 
 import json
-import warnings
+import pickle
 
 import pytest
 from click.testing import CliRunner
@@ -19,12 +19,16 @@ class Stores:
         self.main.attach("p", {"id": list("abcd"), "k": [1] * 4})
 
     def copy(self, name, source="lab", to="laptop"):
-        """What it left behind, if anything."""
-        stores = ["--store", str(self.folder / source), "--to", str(self.folder / to)]
-        result = CliRunner().invoke(command, ["copy", name, *stores])
+        """What it would leave behind, if anything. It is then refused, and copied as stored."""
+        arguments = ["copy", name, "--store", str(self.folder / source), "--to", str(self.folder / to)]
+        before, result = getattr(self, to).refs(), CliRunner().invoke(command, arguments)
+        assert result.exit_code == ("leave behind" in result.stderr)
+        if result.exit_code:
+            assert getattr(self, to).refs() == before and "--as-stored" in result.stderr
+            forced = CliRunner().invoke(command, [*arguments, "--as-stored"])
+            assert forced.exit_code == 0 and "Left behind by the copy: the" in forced.stderr
         assert getattr(self, to).snapshot(name).digest() == getattr(self, source).snapshot(name).digest()
-        assert result.exit_code == ("left behind" in result.stderr)
-        return result.stderr.partition("left behind")[2]
+        return result.stderr.partition("leave behind")[2]
 
     def send(self, name, ref="main", where=None, source="lab", to="laptop"):
         getattr(self, source).pin(ref, name, where=where)
@@ -151,15 +155,53 @@ def test_the_message_names_a_few_and_json_lists_all(stores):
     assert (result.exit_code, json.loads(result.stdout.splitlines()[0])["left_behind"]) == (1, gone)
 
 
-def test_a_program_is_warned_of_each_store_by_name(stores):
-    pin = release_and_withdraw(stores, to=("laptop", "third"))
-    with warnings.catch_warnings(record=True) as caught:
-        warnings.simplefilter("default", UserWarning)  # It drops a repeat of the same text.
-        for target in stores.laptop, stores.third:
-            assert stores.lab.copy("next", target).digest() == pin.digest()
-    said = [each for each in caught if issubclass(each.category, UserWarning)]
-    assert [
-        (each.filename, each.message.ids, str(each.message).partition(" is pinned")[0]) for each in said
-    ] == [
-        (__file__, ["x"], f"the copy 'next' in {str(stores.folder / name)!r}") for name in ("laptop", "third")
-    ]
+def test_a_program_gets_the_ids_and_may_copy_as_stored(stores):
+    pin = release_and_withdraw(stores)
+    with pytest.raises(hedgerow.LeftBehind) as refusal:
+        stores.lab.copy("next", stores.laptop)
+    sent = pickle.loads(pickle.dumps(refusal.value))
+    assert isinstance(sent, hedgerow.InvalidInput) and (sent.ids, sent.detached) == (["x"], {})
+    assert stores.lab.copy("next", stores.laptop, as_stored=True).digest() == pin.digest()
+
+
+def letters(rows):
+    return {"id": rows["id"], "letters": [len(text) for text in rows["lang"].to_pylist()]}
+
+
+def go_stale(stores):
+    stores.lab.enrich("main", "q", ["letters"], letters, columns=["lang"])
+    stores.main.import_rows({"id": ["b"], "lang": ["welsh"]}, replace=True)
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_stale_values_are_refused_until_they_are_computed_again(stores, is_first):
+    is_first or stores.send("first")
+    go_stale(stores)
+    stores.lab.pin("main", "stale")
+    for _ in "before it is pinned", "and after":
+        before = stores.laptop.refs()
+        with pytest.raises(hedgerow.InvalidInput, match=r"stale values \(1 of 'q/letters'\).*--as-stored"):
+            stores.lab.copy("stale", stores.laptop)
+        assert stores.laptop.refs() == before
+        stores.lab.copy("stale", stores.laptop, as_stored=True)
+    assert not stores.send("others", where="id != 'b'")
+    stores.lab.enrich("main", "q", ["letters"], letters, columns=["lang"])
+    assert not stores.send("fresh")
+    assert stores.laptop.snapshot("fresh").get(["b"])["q/letters"].to_pylist() == [5]
+
+
+def test_a_first_copy_is_refused_for_every_cause_before_it_sends_a_row(stores):
+    stores.send("first", to="third")
+    stores.send("relayed", "first", source="third")
+    other = stores.lab.create_branch("other")
+    other.import_rows(
+        {"id": ["a", "b"], "lang": ["en", "en"], "recording_id": ["r", "r"], "custom": ["1", "2"]}
+    )
+    stores.lab.enrich("other", "q", ["letters"], letters, columns=["lang"])
+    other.import_rows({"id": ["b"], "lang": ["welsh"], "text": ["new"]}, replace=True)
+    other.remove(["a"])
+    stores.lab.pin("other", "all")
+    before = stores.laptop.refs()
+    with pytest.raises(hedgerow.LeftBehind, match=r"words of 'b'.*stale values.*withdrawal of 'a'"):
+        stores.lab.copy("all", stores.laptop, progress=pytest.fail)
+    assert stores.laptop.refs() == before

@@ -95,7 +95,6 @@ def test_a_value_that_the_copied_pin_had_replaced_gives_way(lab, laptop):
     past_a_filter(lab, laptop)
 
 
-@pytest.mark.filterwarnings("error:the copy")
 def test_a_restore_that_the_pin_never_saw_is_not_detached_again(lab, laptop):
     detach(main := lab.branch("main"))
     lab.merge("main", "job")

@@ -7,7 +7,7 @@ import tarfile
 import pytest
 
 import hedgerow
-from tests.client.admin.copy_histories import PLACES, History, Trial, fixture_of
+from tests.client.admin.copy_histories import PLACES, History, fixture_of
 
 SEEDS = range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "8")))
 RARE = 16, 32, 54, 84
@@ -30,11 +30,7 @@ def test_a_sample_that_is_sent_anew_for_one_value_arrives_on_every_earlier_pin(t
     test_in_folders(tmp_path, 97)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the copy leaves the detach behind, and says so"
-)
-@pytest.mark.filterwarnings("ignore:the copy .* left behind the detach")
-def test_so_do_its_detaches(tmp_path):
+def test_its_detaches_cannot_so_its_copy_is_refused(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / at) for at in PLACES[:2])
     (main := lab.create_branch("main")).import_rows({"id": ["a"]})
     main.attach("p", {"id": ["a"], "text": ["wrong"]})
@@ -43,8 +39,9 @@ def test_so_do_its_detaches(tmp_path):
     main.detach("p")
     lab.pin("main", "v2"), lab.copy("v2", laptop)
     laptop.create_branch("work", "v2").attach("p", {"id": ["a"], "k": [0]})
-    laptop.pin("work", "back"), laptop.copy("back", lab)
-    assert Trial(lab, "back", "v1", "trial").merged == Trial(laptop, "back", "v1", "trial").merged
+    laptop.pin("work", "back")
+    with pytest.raises(hedgerow.LeftBehind, match="the detach of 'p/text' from 'a'"):
+        laptop.copy("back", lab)
 
 
 @pytest.mark.parametrize("place", [0, 1], ids=PLACES[:2])

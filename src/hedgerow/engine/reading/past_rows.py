@@ -1,4 +1,4 @@
-"""Every row that some ids have had, so that an export can tell which words a correction replaced."""
+"""Every row that some ids have had, so that an export or a copy can tell whether a cut's words ever changed."""
 
 import json
 from collections.abc import Sequence
@@ -36,16 +36,22 @@ async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: 
         for name, column in found.items():
             if name in texts and column.type in (pa.string(), pa.large_string()):
                 texts[name][group] = column.to_numpy(zero_copy_only=False)
-            elif (
-                name in texts and pa.types.is_list(column.type) and pa.types.is_struct(column.type.value_type)
-            ):
-                texts[name][group] = [json.dumps(cell, default=str) for cell in column.to_pylist()]
+            elif name in texts and _goes_as_json(column.type):
+                texts[name][group] = [
+                    None if cell is None else json.dumps(cell, default=str) for cell in column.to_pylist()
+                ]
     messages = [
         each.message[:_MESSAGE_CHARACTERS] if isinstance(each, Commit) else None
         for each in await writers(engine, rows)
     ]
     columns = [pa.array(each, pa.string()) for each in (messages, *texts.values())]
     return pa.table([await lookup.ids_at(engine, rows), *columns], ["id", "message", *texts])
+
+
+def _goes_as_json(kind: pa.DataType) -> bool:
+    if pa.types.is_list(kind):
+        return bool(pa.types.is_struct(kind.value_type) or kind.value_type == pa.string())
+    return bool(pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_boolean(kind))
 
 
 async def _rows_among(engine: Engine, stored: I64) -> I64:

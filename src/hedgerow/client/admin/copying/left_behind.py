@@ -1,7 +1,6 @@
 """Withdrawals and detaches that a copy cannot carry: only pins that it does not build on show what they took."""
 
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
 from functools import cache
 from itertools import chain
 from typing import NamedTuple
@@ -29,10 +28,7 @@ from hedgerow.client.store import Store
 _MOST_NAMED = 20
 
 
-@dataclass(eq=False)
-class LeftBehind(UserWarning):
-    copy: str
-    """Its name and its store."""
+class Undos(NamedTuple):
     ids: list[str]
     """The withdrawn ones."""
     detached: dict[str, list[str]]
@@ -45,12 +41,10 @@ class LeftBehind(UserWarning):
         parts += [f"the detach of {key!r} from {_some(ids, most)}" for key, ids in self.detached.items()]
         return "; ".join(parts[:most]) + ("; and more" if len(parts) > most else "")
 
-    def __str__(self) -> str:
-        undo = " or ".join(["remove"] * bool(self.ids) + ["detach"] * bool(self.detached))
+    def cause(self) -> str:
         return (
-            f"the copy {self.copy} is pinned and can be read, but it left behind {self.brief(_MOST_NAMED)}, which "
-            f"other pins there show, such as {self.shown_by!r}. A merge of the copy removes none of them, so "
-            f"{undo} them there too"
+            f"it would leave behind {self.brief(_MOST_NAMED)}, which the other store's pins show, such as "
+            f"{self.shown_by!r}, and a merge of the copy would remove none of them. Merge that pin here before you pin"
         )
 
 
@@ -73,11 +67,9 @@ def unsent(pin: Snapshot, copied: Snapshot) -> Ids:
 def find(
     pin: Snapshot,
     copied: Snapshot,
-    lacking: Ids,
-    name: str,
     pins: tuple[Collection[RefInfo], Collection[RefInfo]],
     twins: list[Twin],
-) -> LeftBehind | None:
+) -> Undos | None:
     """`pins` are those of each store."""
     ours = {twin.theirs: Snapshot(pin.session, twin.ours) for twin in twins}
     # A copy that came from a third store may hold what any of the receiver's own pins gave away.
@@ -88,12 +80,13 @@ def find(
         if ref.head in ours or noted(ref) or is_relayed
     ]
     found, shown_by = dict[str, Ids](), ""
-    for other, column, ids in chain(_detaches(pin, copied, others), _withdrawals(lacking, others)):
+    for other, column, ids in chain(
+        _detaches(pin, copied, others), _withdrawals(unsent(pin, copied), others)
+    ):
         if ids:
             found[column], shown_by = found.get(column, NONE) | ids, other
     listed = {column: sorted(ids.array.to_pylist()) for column, ids in sorted(found.items())}
-    copy = f"{name!r} in {copied.session.target!r}"
-    return LeftBehind(copy, listed.pop("", []), listed, shown_by) if found else None
+    return Undos(listed.pop("", []), listed, shown_by) if found else None
 
 
 def _withdrawals(lacking: Ids, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
