@@ -110,9 +110,7 @@ class Barred(HedgerowError):
     """One try lacked its op id's `ticket`, and did nothing. The client sends it again, and never raises this."""
 
     def __init__(self, ticket: int) -> None:
-        super().__init__(
-            "this op id was refused before, and only a client of 0.6.0 or later can use it again"
-        )
+        super().__init__("this op id was refused before, so a try needs its ticket")
         self.ticket = ticket
 
 
