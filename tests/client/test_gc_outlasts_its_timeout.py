@@ -47,7 +47,7 @@ def test_they_do_not_wait_for_ever(tmp_path, outage, call, kind, timeout, borne)
     outage.kind, outage.seconds = kind, 1000
     with pytest.raises(hedgerow.Unavailable, match=f"within {borne} s: the refs have no leader"):
         getattr(store, call)()
-    assert borne - 2 <= outage.now <= borne
+    assert outage.now == pytest.approx(borne)
 
 
 def test_other_calls_keep_their_timeout(tmp_path, outage):

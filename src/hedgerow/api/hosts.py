@@ -9,6 +9,8 @@ PROTOCOL = 6
 NODE_PROTOCOL = 7
 """Of the messages among nodes. Nodes refuse to talk to those with another."""
 MAP_HEADER = b"hedgerow-map"
+CROWDED_HEADER = b"hedgerow-crowded"
+"""In a sign of life: the front has far more requests than it can work on, so its next signs may be late."""
 
 
 class MapNews(NamedTuple):

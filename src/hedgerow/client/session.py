@@ -164,6 +164,7 @@ class Session:
                 if is_given_up() and time.monotonic() - began >= _GIVEN_UP_SECONDS:
                     raise Unavailable(f"given up: {error}", getattr(request, "op_id", None)) from None
                 if (left := deadline - time.monotonic()) <= pause:
+                    time.sleep(max(left, 0))  # A try that is cut so short would only hide the cause.
                     message = f"no answer within {timeout:g} s: {error}"
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
             except HedgerowError as error:  # A refusal that is recorded comes as an answer.

@@ -114,6 +114,42 @@ def test_only_one_node_at_a_time_is_left_in_haste_and_only_if_it_is_silent_to_al
     assert not b.is_missed()
 
 
+def test_a_crowded_node_is_not_left_in_haste(clock):
+    _, crowded, other, _ = nodes_at(1, 2, 3)
+    crowded.hear_of_crowd()
+    clock.now += 1
+    assert (crowded.is_missed(), other.is_missed()) == (False, True)
+    clock.now += 10
+    assert crowded.is_missed()
+
+
+@pytest.mark.parametrize("sign", ["a crowd", "silences"])
+def test_in_an_overload_only_a_process_with_calls_to_spread_checks_the_nodes_that_it_left(clock, sign):
+    nodes, *each = nodes_at(1, 2, 3, 4)
+    nodes._start_check = (checked := []).append
+    for node in each[: 1 if sign == "a crowd" else 4]:
+        nodes.note_failure(node, TimeoutError())
+    if sign == "a crowd":
+        each[1].hear_of_crowd()
+    clock.now += 2
+    nodes.choose(None, False, None)
+    assert not checked
+    each[1].calls.add(object())
+    nodes.choose(None, False, None)
+    assert each[0] in checked
+
+
+def test_the_connection_of_a_passed_check_takes_the_next_call(clock, monkeypatch):
+    nodes, node = nodes_at(1)
+    connection = idle(Nodes([], None), node)
+    connection.post = lambda *_: (200, b"")
+    monkeypatch.setattr(module, "Connection", lambda *_: connection)
+    nodes.note_failure(node, TimeoutError())
+    nodes._check(node)
+    assert nodes.choose(None, False, None) == (connection, node)
+    assert connection.watch is node
+
+
 @pytest.mark.parametrize("count, expected", [(1, [3]), (5, [1.5, 3, 4.5, 6, 6])])
 def test_patience_grows_with_each_silence_but_that_of_a_node_left_in_haste(clock, count, expected):
     nodes, *each = nodes_at(*range(count))

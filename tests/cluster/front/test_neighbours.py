@@ -20,6 +20,7 @@ from hedgerow.api.costs import RequestClass
 from hedgerow.api.request import Request
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.uploads import as_part
+from hedgerow.client.http.heads import Head
 from hedgerow.cluster.front import exchanges, server, slow_log, transfers
 from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
@@ -143,6 +144,18 @@ def test_a_request_without_a_cost_of_its_own_gets_no_handler(base):
 
     with pytest.raises(TypeError, match="must declare its class"):
         registry.handler(serve)
+
+
+@on_uvloop
+async def test_a_crowded_front_says_so_as_soon_as_a_request_comes(lab, monkeypatch):
+    monkeypatch.setattr(server, "_CROWD", 1)
+    monkeypatch.setattr(server, "_LIFE_SECONDS", 3600)
+    async with lab() as it:
+        await it.ask("stuck", READ)
+        await until(lambda: it.started)
+        client, _ = await it.ask("stuck", READ)
+        head = Head.starting(await asyncio.get_running_loop().sock_recv(client, 1000))
+        assert head.is_interim and head.is_crowded
 
 
 @on_uvloop

@@ -18,11 +18,13 @@ from hedgerow.errors import Unavailable
 class Request:
     def __init__(self, name, signs):
         self.head = SimpleNamespace(path=server.wire.PATH + name)
-        self.show_life = lambda: signs.update([name])
+        self.show_life = lambda is_crowded: signs.update([name])
 
 
 class Waiting:
     """A front with a merge and a status request in progress, and no answer from the refs."""
+
+    _is_crowded = server.Front._is_crowded
 
     def __init__(self, relays, unreachable, refuses):
         self.unreachable, self.signs, self.asked = set(unreachable), Counter(), 0

@@ -31,6 +31,8 @@ class Watch(Protocol):
 
     def hear(self) -> None: ...
 
+    def hear_of_crowd(self) -> None: ...
+
     def is_missed(self) -> bool: ...
 
 
@@ -48,7 +50,7 @@ class Connection:
         """When the node last took more of this request, or gave more of its answer."""
         self.silence_seconds = silence_seconds
         self._tls = tls
-        self._watch = watch
+        self.watch = watch
         self._began = self._moved_at = time.monotonic()
         self._deadline, self._allowed_seconds = math.inf, 0.0
         self._dial()
@@ -133,8 +135,8 @@ class Connection:
 
     def _hear(self) -> None:
         self._moved_at = time.monotonic()
-        if self._watch:
-            self._watch.hear()
+        if self.watch:
+            self.watch.hear()
 
     def _borne(self, least_seconds: float) -> float:
         """The silence to bear. The longer a call has run, the more there is to lose."""
@@ -143,7 +145,7 @@ class Connection:
     def _patience(self) -> float:
         """The seconds of silence that are left. Raises `TimeoutError` if there are none."""
         self._check()
-        least = HASTY_SECONDS if self._watch and self._watch.is_missed() else self.silence_seconds
+        least = HASTY_SECONDS if self.watch and self.watch.is_missed() else self.silence_seconds
         if (left := self._moved_at + self._borne(least) - time.monotonic()) <= 0:
             raise TimeoutError("it fell silent")
         return left
@@ -171,6 +173,8 @@ class Connection:
             self._input = self._input[head.size :]
             if head.status == HTTPStatus.PROCESSING:
                 self._restart_deadline()
+            if head.is_crowded and self.watch:
+                self.watch.hear_of_crowd()
         return head
 
     def _restart_deadline(self) -> None:

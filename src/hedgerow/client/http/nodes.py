@@ -10,7 +10,7 @@ import ssl
 import threading
 from collections import deque
 from collections.abc import Iterable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from math import exp, inf, log
@@ -26,6 +26,8 @@ One node that is missed is no sign of an overload, and does not count."""
 _MOST_TIMEOUT_FACTOR = 4
 _HASTE_SECONDS = 10.0
 """After one node has timed out, no other is left in haste for this long: two at once are more likely an overload."""
+_CROWD_SECONDS = 10.0
+"""A node that says it is crowded is taken to be so for this long."""
 _CHECK_SECONDS = 1.0
 _LONGEST_CHECK_SECONDS = 10.0
 _MAX_IDLE = 512
@@ -53,6 +55,7 @@ class Node:
     failed_at: float = -inf
     refused_at: float = -inf
     timed_out_at: float = -inf
+    crowded_at: float = -inf
     check_at: float = inf
     _heard_at: float = -inf
     _slowness: tuple[float, float] = 0.0, 0.0
@@ -61,13 +64,21 @@ class Node:
     def hear(self) -> None:
         self._heard_at = monotonic()
 
+    def hear_of_crowd(self) -> None:
+        self.crowded_at = monotonic()
+
+    @property
+    def is_crowded(self) -> bool:
+        return monotonic() - self.crowded_at < _CROWD_SECONDS
+
     def is_missed(self) -> bool:
         """Whether it is silent to all our calls, while there is another node to turn to and no sign of an overload.
 
         A second silent node is such a sign. While it is borne, the rest are asked which of them could take its calls.
         """
         now, others = monotonic(), [node for node in self.nodes.all.values() if node is not self]
-        if now - self._heard_at < HASTY_SECONDS or not (up := [node for node in others if not node.is_down]):
+        up = [node for node in others if not node.is_down]
+        if now - self._heard_at < HASTY_SECONDS or self.is_crowded or not up:
             return False
         if all(now - node.timed_out_at > _HASTE_SECONDS for node in others):
             return True
@@ -119,7 +130,7 @@ class Nodes:
     ) -> tuple[Connection | None, Node]:
         """An idle connection to a fit node, or else the node of least cost. `failed` has just failed this caller."""
         for node in self.all.values():
-            if node.is_down and node.check_at <= monotonic():
+            if node.is_down and node.check_at <= monotonic() and not self._spares_checks():
                 self._start_check(node)
         if failed:
             node = self._cheapest(failed)
@@ -130,6 +141,12 @@ class Nodes:
         if connection:
             return connection, self.all.get(connection.address) or Node(connection.address, self)
         return None, self._cheapest(None)
+
+    def _spares_checks(self) -> bool:
+        """A check costs a handshake, which an overloaded cluster cannot afford. A lone caller needs only one node."""
+        nodes = self.all.values()
+        is_overloaded = self._timeout_factor == _MOST_TIMEOUT_FACTOR or any(it.is_crowded for it in nodes)
+        return is_overloaded and not any(it.calls for it in nodes)
 
     def call_roll(self, nodes: list[Node]) -> None:
         """Seldom, since it costs each a handshake."""
@@ -230,12 +247,12 @@ class Nodes:
     def _check(self, node: Node) -> None:
         """A node that has been down for long is asked less often."""
         try:
-            with (
-                suppress(OSError),
-                closing(Connection(node.address, self.tls, SILENCE_SECONDS)) as connection,
-            ):
+            with suppress(OSError), ExitStack() as stack:
+                connection = stack.enter_context(closing(Connection(node.address, self.tls, SILENCE_SECONDS)))
                 if connection.post("/health", "", b"", monotonic() + SILENCE_SECONDS)[0] == HTTPStatus.OK:
-                    node.is_down = False
+                    node.is_down, connection.watch = False, node
+                    stack.pop_all()
+                    self.keep(connection)  # It has cost the node a handshake.
                 node.hear()
         finally:
             now = monotonic()

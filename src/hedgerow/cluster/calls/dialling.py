@@ -15,6 +15,8 @@ from typing import TypeVar
 
 from aiohttp.abc import AbstractResolver, ResolveResult
 
+from hedgerow.cluster.calls import transports
+
 P = TypeVar("P", bound=asyncio.Protocol)
 
 _look_ups: dict[str, Future[list[str]]] = {}
@@ -24,12 +26,10 @@ async def dial(
     make: Callable[[], P], host: str, port: int, tls: ssl.SSLContext | None = None
 ) -> tuple[asyncio.Transport, P]:
     """Try each address in turn. It raises `ConnectionRefusedError` only if all of them refuse."""
-    loop, errors = asyncio.get_running_loop(), []
+    errors = []
     for address in await addresses(host):
         try:
-            return await loop.create_connection(
-                make, address, port, ssl=tls, server_hostname=host if tls else None
-            )
+            return await transports.connect(make, address, port, tls, host)
         except OSError as error:
             errors.append(error)
     raise min(errors, key=lambda error: isinstance(error, ConnectionRefusedError))

@@ -17,7 +17,7 @@ from typing import cast
 
 import httptools
 
-from hedgerow.api.hosts import MAP_HEADER
+from hedgerow.api.hosts import CROWDED_HEADER, MAP_HEADER
 from hedgerow.cluster.calls import idle
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
@@ -32,10 +32,11 @@ IDLE_SECONDS = 600
 _LINGER_SECONDS = 10
 """A refused upload is read and dropped for this long. Closing at once could destroy the refusal on its way."""
 _HEAD_BYTES = 16 << 10
-_SEND_BYTES = 1 << 20
+_SEND_BYTES = _READ_BYTES = 1 << 20
 _COPIED_BYTES = 128 << 10
 """Enough to fill a transport, which then says when the socket has room again."""
 _END = b"\r\n\r\n"
+_CROWDED = CROWDED_HEADER + b": 1\r\n"
 _STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
 
 _scratch = memoryview(bytearray(2 * _HEAD_BYTES))
@@ -152,12 +153,12 @@ class Exchange(asyncio.BufferedProtocol):
     def abort(self) -> None:
         self._transport.abort()
 
-    def show_life(self) -> None:
+    def show_life(self, is_crowded: bool = False) -> None:
         """The sign is 102 if more of the request has come since the last, which tells a client that it moves."""
         if self.is_open and not self._is_full:
             has_moved, self._shown_bytes = self.moved_bytes > self._shown_bytes, self.moved_bytes
             status = HTTPStatus.PROCESSING if has_moved else HTTPStatus.CONTINUE
-            self._transport.write(_STATUS_LINES[status] + b"\r\n")
+            self._transport.write(_STATUS_LINES[status] + _CROWDED * is_crowded + b"\r\n")
 
     async def send(self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = "") -> None:
         pieces = self.begin_answer(status, parts, content_type)
@@ -245,12 +246,16 @@ class Exchange(asyncio.BufferedProtocol):
         self._wake()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._unfilled or _scratch
+        return self._unfilled[:_READ_BYTES] if self._unfilled else _scratch
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._unfilled:
             self.moved_bytes += nbytes
             self._unfilled, self._deadline = self._unfilled[nbytes:], monotonic() + self._timeout_seconds
+            if nbytes == _READ_BYTES or not self._unfilled:
+                # The rest of a TLS record may wait in OpenSSL, of which the socket gives no sign. Resuming looks there.
+                self._transport.pause_reading()
+                self._transport.resume_reading()
             if not self._unfilled:
                 self._wake()
         elif not self._is_dropping:

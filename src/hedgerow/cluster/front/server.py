@@ -21,6 +21,7 @@ from hedgerow.api.request import Request
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.transports import unbuffered
 from hedgerow.cluster.front import appetite
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import AT_FULL_COST, GUEST_BYTES, SIZES, Gate, Place
@@ -106,7 +107,7 @@ class Front:
         self._refusal: str | None = None
         self._working: dict[Exchange, tuple[float, float]] = {}
         """Each request in progress, when it came, and when its client last heard from us."""
-        self._is_showing_life = False
+        self._is_showing_life = self._is_cut_off = False
         self._gates, self._handed_over_gates = _gates(), _gates()
         self._transfers = Transfers(me.data)
         self._slow = SlowLog()
@@ -126,8 +127,9 @@ class Front:
         """It is unused, and so remembers nothing, until this machine has slept."""
 
     async def listen(self) -> None:
-        tls = self._secrets.server_context() if self._cluster.tls else None
-        Acceptor(partial(Exchange, self._answer), self._me.listen_host(), self._me.ports["front"], tls)
+        tls = unbuffered(self._secrets.server_context()) if self._cluster.tls else None
+        host, port = self._me.listen_host(), self._me.ports["front"]
+        Acceptor(partial(Exchange, self._answer), host, port, tls, is_crowded=self._is_crowded)
         spawn(self._metrics.report_forever())
         spawn(self._slow.watch_forever())
 
@@ -162,6 +164,9 @@ class Front:
             self._past = None
             raise
 
+    def _is_crowded(self) -> bool:
+        return len(self._working) > _CROWD
+
     async def _show_life(self) -> None:
         """Tell each waiting client that its request is still being worked on.
 
@@ -169,18 +174,18 @@ class Front:
         A node that is cut off gives none, which sends its clients to the others. It can still report its status.
         """
         while self._working:
-            is_crowded = len(self._working) > _CROWD
+            is_crowded = self._is_crowded()
             await asyncio.sleep(_LIFE_SECONDS / (2 if is_crowded else 4))
             now = monotonic()
             waiting = {key: it for key, it in self._working.items() if now - it[0] > _LIFE_SECONDS / 2}
-            is_cut_off = bool(waiting) and self._reach.is_lost()
+            self._is_cut_off = bool(waiting) and self._reach.is_lost()
             for http, (began, told) in waiting.items():
-                if is_cut_off and http.head.path != _STATUS_PATH:
+                if self._is_cut_off and http.head.path != _STATUS_PATH:
                     continue
                 pause = min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3 if is_crowded else 0
                 if now - told >= max(pause, _LIFE_SECONDS):
                     self._working[http] = began, now
-                    http.show_life()
+                    http.show_life(is_crowded)
         self._is_showing_life = False
 
     async def _answer(self, http: Exchange) -> None:
@@ -204,6 +209,8 @@ class Front:
                 await self._answer_plainly(http)
                 return "ok"
             self._working[http] = began, began
+            if self._is_crowded() and not self._is_cut_off:
+                http.show_life(is_crowded=True)  # The next may be too late to keep the client.
             if not self._is_showing_life:
                 self._is_showing_life = True
                 spawn(self._show_life())

@@ -1,0 +1,44 @@
+"""Gives a node's connections their transports. TLS runs in aiofastnet, which calls OpenSSL from C.
+
+uvloop's own TLS goes through Python for each record of 16 KiB, and keeps large buffers for each connection.
+See `journal/crowds-of-workers.md`.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+from typing import TypeVar
+
+import aiofastnet
+
+P = TypeVar("P", bound=asyncio.BaseProtocol)
+
+IS_NATIVE = aiofastnet.OPENSSL_DYN_LIBS is not None
+"""False in a Python that has OpenSSL built in, as uv's do. There aiofastnet 1.2 fails to resume reading."""
+
+
+def unbuffered(tls: ssl.SSLContext) -> ssl.SSLContext:
+    """Has OpenSSL use the socket itself, so that an idle connection keeps no buffer. It is for ports with many callers.
+
+    The switch is not public in aiofastnet, which `pyproject.toml` therefore holds to one minor release.
+    """
+    vars(tls)["_aiofastnet_force_socket_bio"] = True
+    return tls
+
+
+async def accept(make: Callable[[], P], connection: socket.socket, tls: ssl.SSLContext | None) -> None:
+    loop = asyncio.get_running_loop()
+    if tls and IS_NATIVE:
+        await aiofastnet.connect_accepted_socket(loop, make, connection, ssl=tls)
+    else:
+        await loop.connect_accepted_socket(make, connection, ssl=tls)
+
+
+async def connect(
+    make: Callable[[], P], address: str, port: int, tls: ssl.SSLContext | None, name: str
+) -> tuple[asyncio.Transport, P]:
+    loop = asyncio.get_running_loop()
+    if tls and IS_NATIVE:
+        return await aiofastnet.create_connection(loop, make, address, port, ssl=tls, server_hostname=name)
+    return await loop.create_connection(make, address, port, ssl=tls, server_hostname=name if tls else None)
