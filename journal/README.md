@@ -135,6 +135,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | --- | --- | --- |
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands. Clients now leave a silent node sooner. |
 | [no-stall](no-stall.md) | Clients spread their calls by cost, elections start at once, and a starved leader resigns. | Stands |
+| [crowds-of-workers](crowds-of-workers.md) | Handshakes wait their turn, TLS runs in C, and clients bear with a crowded node. | Stands |
 | [overload](overload.md) | Requests wait their turn unread. | In part: classes have replaced its gates, and masks and premises changed its reservations. |
 | [classes-and-costs](classes-and-costs.md) | Every request has a class and a cost, and a slow client holds nothing. | Stands |
 | [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
