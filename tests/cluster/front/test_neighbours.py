@@ -19,8 +19,8 @@ from hedgerow.api.access import Caller
 from hedgerow.api.costs import RequestClass
 from hedgerow.api.request import Request
 from hedgerow.client.http.connection import Connection
-from hedgerow.client.uploads import as_part
 from hedgerow.client.http.heads import Head
+from hedgerow.client.uploads import as_part
 from hedgerow.cluster.front import exchanges, server, slow_log, transfers
 from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
