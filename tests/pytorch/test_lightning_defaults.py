@@ -145,7 +145,7 @@ def test_a_run_that_is_killed_twice_takes_the_steps_of_one_that_is_not(pin, tmp_
         for stop in *stops, None:
             seen += fit(lambda: loader(dataset(pin)), tmp_path / "last.ckpt", stop, **options)
     except hedgerow.InvalidInput as refusal:
-        assert name == "wrapped" and "call seek" in str(refusal), (stops, options)
+        assert name == "wrapped" and "Only a plain" in str(refusal), (stops, options)
         expected = expected[: len(seen)]
     assert seen == expected, (name, stops, options)
 

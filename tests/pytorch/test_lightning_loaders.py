@@ -19,9 +19,9 @@ lightning = pytest.importorskip("lightning")
 import torch  # noqa: E402
 from test_lightning_defaults import QUIET, Killed, Wrapper  # noqa: E402
 from test_lightning_stops import StatefulLoader  # noqa: E402
-from torch.utils.data import DataLoader, Dataset, SubsetRandomSampler  # noqa: E402
+from torch.utils.data import DataLoader, Dataset  # noqa: E402
 
-from hedgerow.torch import Batches, IterableDataset, MapDataset  # noqa: E402
+from hedgerow.torch import Batches, IterableDataset, MapDataset, unchecked  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 ROWS, EPOCHS = 16, 2
@@ -160,11 +160,12 @@ class Program:
         rng = random.Random(seed)
         workers, self.looks_in = rng.choice(WORKERS), rng.choice([None, "before", "before", *HOOKS])
         self.kind = rng.choice([*STREAMS, "plain", "plain", "sampled", "sampled", "stateful"])
-        self.seeks = False
+        self.seeks = self.is_unchecked = False
         if self.kind in STREAMS:
             self.dataset = DATASETS[rng.choice(list(DATASETS))](pin)
             self.seeks = isinstance(self.dataset, Batches) and rng.random() < 0.5
             self.loader = STREAMS[self.kind](self.dataset, workers)
+            self.is_unchecked = self.seeks and self.kind != "plain" and seed % 3 > 0
         else:
             dataset = rng.choice([Hidden, lambda it: it])(MapDataset(pin, ["n"]))
             sampler = rng.choice([list, lambda it: it])(range(rank[0], ROWS, rank[1]))
@@ -181,7 +182,7 @@ class Program:
     def make(self, epoch, steps):
         if self.seeks:
             self.dataset.seek(epoch, steps * int(os.environ["WORLD_SIZE"]) % (ROWS // 2))
-        return self.loader
+        return unchecked(self.loader) if self.is_unchecked else self.loader
 
 
 @pytest.mark.parametrize("first_seed", range(0, 72, 12))
@@ -197,19 +198,20 @@ def test_any_loader_resumes_exactly_or_is_refused(pin, tmp_path, first_seed):
         steps, rows = ROWS // 2 // ranks, []
         stop = rng.choice(["end", *rng.choices(range(1, EPOCHS * steps), k=4)])
         options = {"max_steps": rng.choice([-1, 99]), "reload_dataloaders_every_n_epochs": rng.choice([0, 1])}
-        has_proof = program.kind in ("plain", "stateful") or program.seeks or stop in ("end", steps)
+        is_at_an_end = stop in ("end", steps) and program.kind != "stateful"
+        resumes = program.kind == "plain" or program.is_unchecked or is_at_an_end
         for rank in ((each, ranks) for each in range(ranks)):
             whole, path = run(seed, rank, **options), tmp_path / f"{seed}-{rank[0]}.ckpt"
             rows += [(epoch, row) for epoch, batch in whole for row in batch]
             batches = [batch for _, batch in whole]
             assert program.kind not in STREAMS or batches[:steps] != batches[steps:], seed
             first = run(seed, rank, path, stop, **options)
-            if has_proof:
+            if resumes:
                 assert first + run(seed, rank, path, **options) == whole, seed
             else:
-                with pytest.raises(hedgerow.InvalidInput, match="from the end of an epoch"):
+                with pytest.raises(hedgerow.InvalidInput, match="Only a plain"):
                     run(seed, rank, path, **options)
-        refused[not has_proof] += 1
+        refused[not resumes] += 1
         assert sorted(rows) == [(epoch, row) for epoch in range(EPOCHS) for row in range(ROWS)], seed
     assert refused[True] and refused[False]
 
@@ -225,7 +227,7 @@ def test_any_other_dataset_reads_as_with_no_trainer(pin, tmp_path, stop, trainin
 
     def make(*_):
         if training == "by index":
-            return StatefulLoader(MapDataset(pin, ["n"]), 2)
+            return unchecked(StatefulLoader(MapDataset(pin, ["n"]), 2))
         return DataLoader(DATASETS[training](pin), None, collate_fn=hook)
 
     first, rest = (fit(make, tmp_path / "c", each, hook=hook, max_steps=99) for each in (stop, None))
@@ -233,19 +235,8 @@ def test_any_other_dataset_reads_as_with_no_trainer(pin, tmp_path, stop, trainin
     assert read == len(read) * [list(map(numbers, DATASETS["rows"](pin)))]
 
 
-def as_of_0_7(path):
-    checkpoint = torch.load(path)
-    saved = {
-        name: checkpoint["hedgerow"][name] for name in ("step", "steps", "began", "next_epoch", "is_counted")
-    }
-    for name in "identity", "rank", "is_moved", "end":
-        del saved["began"][name]
-    checkpoint["hedgerow"] = saved
-    return checkpoint, saved
-
-
-@pytest.mark.parametrize(("stop", "is_old"), [(0, False), (3, False), (3, True)])
-def test_a_first_batch_that_is_skipped_counts(pin, tmp_path, stop, is_old):
+@pytest.mark.parametrize("stop", [0, 3])
+def test_a_first_batch_that_is_skipped_counts(pin, tmp_path, stop):
     bad = numbers(next(iter(DATASETS["by size"](pin))))
 
     def make(*_):
@@ -254,10 +245,6 @@ def test_a_first_batch_that_is_skipped_counts(pin, tmp_path, stop, is_old):
         )
 
     first = fit(make, path := tmp_path / "c", stop)
-    if is_old:
-        checkpoint, saved = as_of_0_7(path)
-        saved["step"] = 1
-        torch.save(checkpoint, path)
     assert first + fit(make, path) == fit(make)
 
 
@@ -269,7 +256,6 @@ CHANGES = {
     "shard": lambda pins, n: Batches(pins[0], ["n"], batch_size=2, shard=(n, 2)),
     "pin of rows": lambda pins, n: IterableDataset(pins[n], ["n"], batch_size=2),
     "where": lambda pins, n: IterableDataset(pins[0], ["n"], batch_size=2, where=["n < 8", "n >= 8"][n]),
-    "pin by index": lambda pins, n: StatefulLoader(MapDataset(pins[n], ["n"]), 2),
 }
 
 
@@ -283,16 +269,25 @@ def test_a_checkpoint_names_all_that_decides_the_sequence(store, tmp_path, chang
     assert first + fit(before, tmp_path / "c") == fit(before)
 
 
-@pytest.mark.parametrize("second", ["by size", "by index"])
-def test_each_of_several_datasets_must_prove_its_place(pin, tmp_path, second):
-    def make(epoch, steps):
-        (moved := Batches(pin, ["n"], batch_size=2, shuffle=5)).seek(epoch, steps)
-        sampled = DataLoader(Hidden(MapDataset(pin, ["n"])), 2, sampler=SubsetRandomSampler(range(ROWS)))
-        return [moved, DATASETS[second](pin) if second in DATASETS else sampled]
+def test_each_rank_may_have_its_own_filter(pin, tmp_path):
+    def reading(where):
+        return lambda *_: IterableDataset(pin, ["n"], where=where, shard=(0, 1), batch_size=2)
 
-    fit(make, tmp_path / "c", 2)
-    with pytest.raises(hedgerow.InvalidInput, match=r"on each dataset|starts again"):
-        fit(make, tmp_path / "c")
+    fit(reading("n < 8"), path := tmp_path / "c", 1, rank=(0, 2))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("lightning.Trainer.is_global_zero", False)
+        assert fit(reading("n >= 8"), path, rank=(1, 2)) == fit(reading("n >= 8"), rank=(1, 2))[1:]
+
+
+@pytest.mark.parametrize("then", [{"batch_size": 2}, {"batch_size": None, "in_order": False}], ids=str)
+def test_steps_that_workers_gave_in_another_order_are_no_place(pin, tmp_path, then):
+    def loading(workers):
+        return lambda *_: DataLoader(DATASETS["by size"](pin), num_workers=workers, **then)
+
+    fit(loading(2), tmp_path / "c", 1)
+    for workers in 2, 0:
+        with pytest.raises(hedgerow.InvalidInput, match="batch_size=None and in_order=True"):
+            fit(loading(workers), tmp_path / "c")
 
 
 @pytest.mark.parametrize("workers", [0, 2])
@@ -304,11 +299,9 @@ def test_a_pass_that_train_dataloader_begins_follows_the_trainer(pin, tmp_path, 
         return Begun(plain())
 
     assert fit(begun, tmp_path / "c", 11, reload_dataloaders_every_n_epochs=1) == fit(plain)[:11]
-    with pytest.raises(hedgerow.InvalidInput, match="call seek"):
-        fit(begun, tmp_path / "c")
-    early = begun()
-    with pytest.raises(hedgerow.InvalidInput, match="began without the trainer"):
-        fit(lambda *_: early, tmp_path / "c")
+    for make in begun, lambda *_, early=begun(): early:
+        with pytest.raises(hedgerow.InvalidInput, match="Only a plain"):
+            fit(make, tmp_path / "c")
 
 
 def test_a_seek_that_is_left_from_the_last_epoch_is_refused(pin, tmp_path):
@@ -321,15 +314,9 @@ def test_a_seek_that_is_left_from_the_last_epoch_is_refused(pin, tmp_path):
         fit(make, tmp_path / "c", limit_train_batches=3, reload_dataloaders_every_n_epochs=1)
 
 
-def test_so_is_a_state_that_would_empty_an_epoch(pin, tmp_path):
-    class Own(StatefulLoader):
-        pass
-
+@pytest.mark.parametrize("stop", [3, ROWS // 2])
+def test_torchdatas_count_is_not_added_to_a_plain_loaders_place(pin, tmp_path, stop):
     def make(*_):
-        return Own(MapDataset(pin, ["n"]), 2)
+        return StatefulLoader(DATASETS["by duration"](pin), None)
 
-    assert fit(make, tmp_path / "c", ROWS // 2) + fit(make, tmp_path / "c") == fit(make)
-    (as_0_7_saved_it := torch.load(tmp_path / "c")).pop("hedgerow")
-    torch.save(as_0_7_saved_it, tmp_path / "c")
-    with pytest.raises(hedgerow.InvalidInput, match="the loader's state"):
-        fit(make, tmp_path / "c")
+    assert fit(make, tmp_path / "c", stop) + fit(make, tmp_path / "c") == fit(make)

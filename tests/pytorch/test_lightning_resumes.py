@@ -13,7 +13,7 @@ import torch  # noqa: E402
 from lightning.pytorch.utilities import CombinedLoader  # noqa: E402
 from torch.utils.data import DataLoader, IterableDataset  # noqa: E402
 
-from hedgerow.torch import Batches  # noqa: E402
+from hedgerow.torch import Batches, unchecked  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 BATCHES, EPOCHS = 12, 3
@@ -74,9 +74,22 @@ LOADERS = {
 }
 
 
+PLAIN = "plain", "bare", "workers", "paired", "measured"
+
+
 class Model(lightning.LightningModule):
     def __init__(
-        self, pin, ranks, stop=None, path=None, estimates=False, loader="plain", lag=0, cut=None, sizes=None
+        self,
+        pin,
+        ranks,
+        stop=None,
+        path=None,
+        estimates=False,
+        loader="plain",
+        lag=0,
+        cut=None,
+        sizes=None,
+        is_checked=True,
     ):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.zeros(1))
@@ -84,7 +97,7 @@ class Model(lightning.LightningModule):
         self.stride = ranks * (2 if loader in ("wrapped", "paired", "measured") else 1)
         self.stop, self.path, self.estimates, self.loader, self.lag = stop, path, estimates, loader, lag
         self.place, self.seen, self.validated = (0, 0), [], []
-        self.cut = cut
+        self.cut, self.is_checked = cut, is_checked
         self.stages = [
             Batches(pin, ["n"], batch_size=size, shard=(0, ranks), even=True) for size in sizes or ()
         ]
@@ -95,7 +108,8 @@ class Model(lightning.LightningModule):
     def train_dataloader(self):
         batches = self.stages[self.current_epoch] if self.stages else self.batches
         batches.seek(self.current_epoch, max(self.done() - self.lag, 0))
-        return LOADERS[self.loader](batches)
+        loader = LOADERS[self.loader](batches)
+        return loader if self.is_checked else unchecked(loader)
 
     def val_dataloader(self):
         return DataLoader([0])
@@ -196,8 +210,9 @@ def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, opti
 @pytest.mark.parametrize(
     "loader", ["workers", "bare", "decoded", "decoded loader", "listed", "decoded workers", "kept"]
 )
-def test_so_it_is_with_workers_or_no_loader(pin, tmp_path, loader):
-    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
+def test_so_it_is_with_workers_or_no_loader_or_an_unchecked_one(pin, tmp_path, loader):
+    model = resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader, is_checked=loader in PLAIN)
+    assert model.seen == rest(pin, 3, 1, 3)
 
 
 def test_no_reload_is_needed(pin, tmp_path):
@@ -238,7 +253,8 @@ SHAPES = [*OPTIONS, {"reloads": 0}, {"limit": 100}] + [
     ("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 4)), (1, 3, (1, 6)), (2, 1, (0, 4))], ids=str
 )
 def test_other_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, stop, options):
-    with pytest.raises(hedgerow.InvalidInput, match=f"resume on {before}, or from the end of an epoch"):
+    cause = f"resume on {before}, or from" if options.get("loader", "plain") in PLAIN else "Only a plain"
+    with pytest.raises(hedgerow.InvalidInput, match=cause):
         resumed(pin, tmp_path, before, after, stop, **options)
 
 
@@ -263,6 +279,7 @@ def test_a_seek_to_another_place_than_the_checkpoints_is_refused(pin, tmp_path):
     ids=str,
 )
 def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch, options, done, reloads):
+    options = options | {"is_checked": options.get("loader", "plain") in PLAIN}
     model = resumed(pin, tmp_path, 2, 2, (0, done), reloads, **options)
     monkeypatch.setattr(Batches, "__len__", lambda _: BATCHES // 2)
     fixed = resumed(pin, tmp_path, 2, 2, (0, done), reloads, **options)
@@ -270,11 +287,8 @@ def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch
     assert (model.seen, model.validated) == (fixed.seen, fixed.validated)
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-def test_a_checkpoint_that_names_no_ranks_resumes_if_its_seek_shows_them(pin, tmp_path, monkeypatch, ranks):
+def test_a_checkpoint_with_nothing_of_ours_resumes_inside_an_epoch_only_unchecked(pin, tmp_path, monkeypatch):
     monkeypatch.setattr("hedgerow.torch.lightning._Hooks.on_save_checkpoint", lambda *_: None)
-    if ranks == 2:
-        assert resumed(pin, tmp_path, ranks, 2, (1, 4)).seen == rest(pin, 2, 1, 4)
-    else:
-        with pytest.raises(hedgerow.InvalidInput, match="resume on the same ranks"):
-            resumed(pin, tmp_path, ranks, 2, (1, 4))
+    with pytest.raises(hedgerow.InvalidInput, match="has no place"):
+        resumed(pin, tmp_path, 2, 2, (1, 4))
+    assert resumed(pin, tmp_path, 2, 2, (1, 4), is_checked=False).seen == rest(pin, 2, 1, 4)

@@ -15,7 +15,7 @@ from lightning.pytorch.callbacks import ModelCheckpoint  # noqa: E402
 from test_lightning_defaults import DATASETS, LOADERS, QUIET, Killed, by_hand, fit, numbers, pin  # noqa: E402, F401
 from torch.utils.data import ConcatDataset, DataLoader, Subset  # noqa: E402
 
-from hedgerow.torch import Batches, IterableDataset, MapDataset  # noqa: E402
+from hedgerow.torch import Batches, IterableDataset, MapDataset, unchecked  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -147,15 +147,15 @@ def test_a_sampler_that_would_start_again_is_refused(pin, tmp_path, how, wrap): 
         return DataLoader(wrap(MapDataset(pin, ["n"])), 2, shuffle=True)
 
     run(make, tmp_path / "inside.ckpt", how, 2)
-    with pytest.raises(hedgerow.InvalidInput, match="starts again"):
+    with pytest.raises(hedgerow.InvalidInput, match="Only a plain"):
         run(make, tmp_path / "inside.ckpt")
     steps = run(make, tmp_path / "end.ckpt", how, 6) + run(make, tmp_path / "end.ckpt")
     assert sorted(row for step in steps for row in step) == sorted(3 * list(range(12)))
 
 
-def test_a_loader_that_keeps_its_samplers_place_resumes(pin, tmp_path):  # noqa: F811
+def test_an_unchecked_loader_that_keeps_its_samplers_place_resumes(pin, tmp_path):  # noqa: F811
     def make():
-        return StatefulLoader(MapDataset(pin, ["n"]), 2)
+        return unchecked(StatefulLoader(MapDataset(pin, ["n"]), 2))
 
     assert run(make, tmp_path / "c.ckpt", "stop", 2) + run(make, tmp_path / "c.ckpt") == 3 * list(
         map(numbers, make())

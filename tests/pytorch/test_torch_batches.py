@@ -79,7 +79,9 @@ def test_any_ranks_and_workers_take_one_sequence_from_any_point(corpus, small_wi
             batches = Batches(pin, ["n"], shard=(rank, ranks), **mode)
             batches.seek(1, done)
             assert numbers(pickle.loads(pickle.dumps(batches)), workers) == whole[done + rank :: ranks]
-    assert [numbers(batches), numbers(batches)] == [[], whole]
+    assert numbers(batches) == []
+    with pytest.raises(InvalidInput, match="began inside epoch 1"):
+        numbers(batches)
 
 
 @pytest.mark.parametrize("even", [False, True])
@@ -386,7 +388,9 @@ def test_even_never_leaves_out_a_whole_epoch(corpus, mode):
             list(IterableDataset(pin, ["n"], shard=(rank, 22), even=True))
     batches = Batches(pin, ["n"], shard=(0, 3), even=True, **mode)
     batches.seek(0, 2)
-    assert [len(numbers(batches)), len(numbers(batches))] == [0, 1]
+    assert not numbers(batches)
+    batches.seek(0)
+    assert len(numbers(batches)) == 1
 
 
 def test_the_sequence_never_changes(corpus):

@@ -84,7 +84,7 @@ def test_persistent_workers_follow_epochs_and_resume_anywhere(pin):
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True}])
-def test_a_resume_point_serves_one_pass(pin, options):
+def test_a_pass_that_follows_a_resumed_one_needs_a_new_point(pin, options):
     dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)
     loader = DataLoader(dataset, batch_size=None, **options)
 
@@ -95,7 +95,14 @@ def test_a_resume_point_serves_one_pass(pin, options):
     dataset.set_epoch(2)
     whole = run()
     dataset.set_epoch(2, start=15)
-    assert [run(), run()] == [whole[15:], whole]
+    assert run() == whole[15:]
+    assert "began inside epoch 2" in refusal(loader)
+    dataset.set_epoch(2, start=15)
+    next(iter(loader))
+    for each in loader, dataset, copy.copy(dataset), pickle.loads(pickle.dumps(dataset)):
+        assert "began inside epoch 2" in refusal(each)
+    dataset.set_epoch(2)
+    assert [run(), run()] == [whole, whole]
 
 
 def test_a_worker_that_starts_late_leaves_a_later_resume_point_alone(pin):
@@ -212,7 +219,10 @@ def test_accelerate_counts_epochs_unless_the_program_does(pin):
     epochs = [dataset.set_epoch(epoch) or numbers(dataset) for epoch in range(4)]
     loader = prepare(DataLoader(dataset, batch_size=None))
     dataset.set_epoch(3, start=5)
-    assert [[batch["n"].tolist() for batch in loader] for _ in range(2)] == [epochs[3][5:], epochs[1]]
+    assert [batch["n"].tolist() for batch in loader] == epochs[3][5:]
+    assert "began inside epoch 3" in refusal(loader)
+    loader.set_epoch(1)
+    assert [[batch["n"].tolist() for batch in loader] for _ in range(2)] == epochs[1:3]
 
 
 @pytest.mark.parametrize("own", [{}, {"batch_size": 10}, {"batch_size": 10, "even": True, "shard": (1, 2)}])

@@ -92,5 +92,5 @@ def test_each_rank_resumes_from_its_own_place_and_is_held_to_it(tmp_path):
 
     assert done.returncode == 0, done.stderr
     first, second = (json.loads((tmp_path / f"{rank}.json").read_text()) for rank in range(2))
-    assert not first.pop("wrong seek") and "now begins at (0, 6)" in str(second.pop("wrong seek"))
-    assert first == second == {"state": True, "end": True, "seek": True}
+    assert not first.pop("other rows") and "other batches" in str(second.pop("other rows"))
+    assert first == second == {"plain": True, "seek": True, "sampler": True, "state": True}

@@ -10,11 +10,16 @@ from weakref import WeakSet
 
 import torch.utils.data
 
+from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import calling_fetcher, calling_loader
 
 _MOST_WORKERS = 1024
 _POINTS_KEPT = 64
 """The rank may choose more before a worker has begun its pass."""
+_SPENT = (
+    "the last pass of this dataset began inside epoch {}, and this one would repeat that from its start. Call seek or"
+    " set_epoch before each pass, and look at a batch only before that"
+)
 
 
 class Point(NamedTuple):
@@ -25,7 +30,7 @@ class Point(NamedTuple):
 
 
 class Cursor:
-    """The point at which the next pass starts. Its `start` serves that pass alone.
+    """The point at which the next pass starts. A `start` serves that pass alone, and the one after needs a new point.
 
     A rank shares it with its loader's workers, since those may persist, and only they know that a pass began.
     Any other process, and any copy of the dataset, has its own.
@@ -33,17 +38,20 @@ class Cursor:
 
     _last: tuple[int, object] | None = None
 
-    def __init__(self, point: Point, layout: tuple[int, int]) -> None:
-        self._allocate(point, layout)
+    def __init__(self, point: Point, layout: tuple[int, int], is_spent: bool = False) -> None:
+        self._allocate(point, layout, is_spent)
         cursors.add(self)
 
-    def _allocate(self, point: Point, layout: tuple[int, int]) -> None:
+    def _allocate(self, point: Point, layout: tuple[int, int], is_spent: bool) -> None:
         self._points = torch.zeros(_POINTS_KEPT, 3, dtype=torch.int64).share_memory_()
         self._layout = torch.zeros(2, 2, dtype=torch.int64).share_memory_()
-        # When the last point to be used was chosen, a name for the pass that used it, and the former by worker.
-        self._used = torch.zeros(2 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
+        # When the last point to be used was chosen, a name for the pass that used it, when the last point that a
+        # trainer took was chosen, and the first of these by worker.
+        self._used = torch.zeros(3 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
         self.layout = layout
         self.move(point.epoch, point.start)
+        if is_spent:
+            self._used.numpy()[0] = self._point.chosen
 
     @property
     def layout(self) -> tuple[int, int]:
@@ -70,8 +78,13 @@ class Cursor:
         return int(self._used[0]) >= self._point.chosen
 
     @property
+    def is_spent(self) -> bool:
+        """Whether a pass has begun inside an epoch, and no trainer knows where the next belongs."""
+        return bool(self._point.start) and self.is_used and int(self._used[2]) < self._point.chosen
+
+    @property
     def point(self) -> Point:
-        return self._point._replace(start=0) if self.is_used else self._point
+        return self._point._replace(start=0) if self.is_used and not self.is_spent else self._point
 
     def move(self, epoch: int, start: int) -> None:
         self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
@@ -80,10 +93,10 @@ class Cursor:
         self._is_the_ranks = torch.utils.data.get_worker_info() is None
 
     @contextmanager
-    def begin(self, holds: bool, briefed: int) -> Iterator[Point]:
+    def begin(self, briefed: int, feeds_a_trainer: bool, holds: bool) -> Iterator[Point]:
         """Every worker of one pass gets the same point. It is used up, unless the pass is refused.
 
-        One that `holds` is given again, though it was used. `briefed` is when the rank began the pass, or 0.
+        `briefed` is when the rank began the pass, or 0. A pass that `holds` gets the point though it was used.
         """
         info = torch.utils.data.get_worker_info()
         worker, name = (info.id, briefed or info.seed - info.id) if info else (0, -1)
@@ -100,16 +113,20 @@ class Cursor:
         if briefed and self._is_the_ranks:
             is_new = not is_again and point.chosen <= briefed
         else:
-            is_new = used[2 + worker] < point.chosen
+            is_new = used[3 + worker] < point.chosen
         is_first = is_new and (used[0] < point.chosen or used[1] == name)
+        if feeds_a_trainer:
+            used[2] = max(used[2], point.chosen)
+        elif point.start and not is_first and used[2] < point.chosen:
+            raise InvalidInput(_SPENT.format(point.epoch))
         yield point if is_first or (holds and not is_again) else point._replace(start=0)
         if is_first:
             used[1] = name
             used[0] = max(used[0], point.chosen)
-            used[2 + worker] = point.chosen
+            used[3 + worker] = point.chosen
 
     def detach(self) -> None:
-        self._allocate(self.point, self.layout)
+        self._allocate(self.point, self.layout, self.is_spent)
 
 
 cursors: WeakSet[Cursor] = WeakSet()

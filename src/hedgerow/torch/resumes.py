@@ -1,0 +1,127 @@
+"""The rule of a resume under Lightning.
+
+Only a plain loader resumes inside an epoch: its steps are one dataset's own items, so Lightning's count of them is a
+place in that dataset. Any other loader resumes at an epoch's end if it has no state, and is otherwise refused, unless
+it is `unchecked`. See `journal/only-a-plain-loader-resumes.md`.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from hedgerow.errors import InvalidInput
+from hedgerow.torch.positions import Pass
+from hedgerow.util.names import public
+
+_UNCHECKED = "_hedgerow_unchecked"
+_OR_ELSE = "or resume from the end of an epoch"
+_KEEP_IT = "give fit hedgerow.torch.unchecked(loader) and keep the place yourself"
+_BE_PLAIN = (
+    "Only a plain DataLoader of one Batches or IterableDataset has a place that hedgerow can find. Move a wrapper's"
+    f" work to collate_fn, mix sources in Batches, {_KEEP_IT}"
+)
+HAS_A_STATE = (
+    "Lightning resumes a loader that has a state of its own, or whose pass outlasts an epoch, so rows could be"
+    f" repeated and skipped. {_BE_PLAIN}, or use a loader with no state"
+)
+NOT_PLAIN = f"Lightning resumes inside an epoch, where this loader would repeat and skip rows. {_BE_PLAIN}, {_OR_ELSE}"
+NO_PLACE = (
+    "Lightning resumes inside an epoch, and the checkpoint has no place in it. Only hedgerow 0.8.0 and later save one,"
+    " for a plain DataLoader, which with several workers needs batch_size=None and in_order=True. Call"
+    f" seek(epoch, done) and {_KEEP_IT}, {_OR_ELSE}"
+)
+
+
+@public("hedgerow.torch")
+def unchecked(loader: Any) -> Any:
+    """The loader, for Lightning's `fit`, with no check of where it resumes: the program answers for its place.
+
+    Its datasets are still told each epoch. It may be a list, dict or `CombinedLoader` of several.
+    """
+    if type(loader) is dict:
+        return {name: unchecked(each) for name, each in loader.items()}
+    if type(loader) in (list, tuple):
+        return type(loader)(map(unchecked, loader))
+    if type(loader).__name__ == "CombinedLoader":
+        loader.flattened = unchecked(list(loader.flattened))
+        return loader
+    if not isinstance(loader, Iterable) and not hasattr(loader, "__getitem__"):
+        raise InvalidInput(f"unchecked takes a training loader, not {loader!r:.80}")
+    if hasattr(loader, "load_state_dict") and not hasattr(loader, "__dict__"):
+        raise InvalidInput(
+            f"unchecked marks a loader that has a state, so {type(loader).__name__} needs a __dict__"
+        )
+    marked = loader if hasattr(loader, "__dict__") else _Markable(loader)
+    vars(marked)[_UNCHECKED] = True
+    return marked
+
+
+def is_unchecked(loader: object) -> bool:
+    return _UNCHECKED in getattr(loader, "__dict__", ())
+
+
+class _Markable:
+    """Stands in for a loader that takes no attribute, such as a generator."""
+
+    def __init__(self, loader: Any) -> None:
+        self._loader = loader
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._loader)
+
+    def __len__(self) -> int:
+        return len(self._loader)
+
+
+class Epoch(NamedTuple):
+    """What was so at the first step that a process took in one of Lightning's epochs."""
+
+    step: int
+    steps: float
+    """Infinite if the loader has no length and no limit."""
+    began: Pass
+    is_outlasted: bool = False
+    """Whether a later epoch took its steps from this pass, and began none of its own."""
+
+    @classmethod
+    def saved(cls, fields: dict[str, Any]) -> "Epoch":
+        began = Pass(**{name: fields["began"].get(name, 0) for name in Pass._fields})
+        return cls(fields["step"], fields["steps"], began, fields.get("is_outlasted", False))
+
+    @property
+    def has_a_place(self) -> bool:
+        return bool(self.began.is_direct and self.began.identity)
+
+    def at(self, step: int) -> Pass:
+        return self.began._replace(start=self.began.start + (step - self.step) * self.began.stride)
+
+
+def require_same_place(before: Epoch, now: Epoch, step: int, is_own: bool) -> None:
+    """For a plain loader inside an epoch. `is_own` says whether this rank saved `before`."""
+    then, began = before.began, now.began
+    # Lightning ends an epoch when its own count reaches the loader's length, whatever is left.
+    if math.isfinite(now.steps) and (before.steps, then.ranks) != (now.steps, began.ranks):
+        raise InvalidInput(
+            f"the checkpoint is from inside an epoch of {before.steps} steps on {then.ranks} ranks, and"
+            f" Lightning's count would not fit one of {now.steps} on {began.ranks}: resume on"
+            f" {then.ranks}, or from the end of an epoch"
+        )
+    if is_own and (
+        then.identity != began.identity or (then.ranks == began.ranks and then.rank != began.rank)
+    ):
+        raise InvalidInput(
+            "the checkpoint is from inside an epoch of other batches, so its place means nothing among these:"
+            f" restore the dataset's pins and arguments, {_OR_ELSE}"
+        )
+    if began[:2] != (wanted := before.at(step)[:2]):
+        raise InvalidInput(
+            f"Lightning resumes after {step} steps, at {wanted} as (epoch, done), but the dataset is at"
+            f" {began[:2]}: resume on {then.ranks} ranks from there, {_OR_ELSE}"
+        )
+
+
+def stale_seek(began: Pass, skipped: str) -> InvalidInput:
+    return InvalidInput(
+        f"Lightning resumes at the start of an epoch, and seek{began[:2]} skips {skipped} of it: a"
+        " checkpoint from an epoch's last step resumes in the next epoch, where done is 0"
+    )
