@@ -21,7 +21,12 @@ STOPS = {
 }
 CASES = {
     f"{dataset}, {loader}, {stop}": (dataset, loader, stop)
-    for dataset, loader in [("by size", "plain"), ("by size", "workers"), ("by duration", "plain"), ("rows", "bare")]
+    for dataset, loader in [
+        ("by size", "plain"),
+        ("by size", "workers"),
+        ("by duration", "plain"),
+        ("rows", "bare"),
+    ]
     for stop in STOPS
 }
 

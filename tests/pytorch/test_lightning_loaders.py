@@ -299,7 +299,8 @@ def test_a_pass_that_train_dataloader_begins_follows_the_trainer(pin, tmp_path, 
         return Begun(plain())
 
     assert fit(begun, tmp_path / "c", 11, reload_dataloaders_every_n_epochs=1) == fit(plain)[:11]
-    for make in begun, lambda *_, early=begun(): early:
+    early = begun()
+    for make in begun, lambda *_: early:
         with pytest.raises(hedgerow.InvalidInput, match="Only a plain"):
             fit(make, tmp_path / "c")
 

@@ -96,13 +96,15 @@ def test_a_pass_that_follows_a_resumed_one_needs_a_new_point(pin, options):
     whole = run()
     dataset.set_epoch(2, start=15)
     assert run() == whole[15:]
-    assert "began inside epoch 2" in refusal(loader)
     dataset.set_epoch(2, start=15)
     next(iter(loader))
-    for each in loader, dataset, copy.copy(dataset), pickle.loads(pickle.dumps(dataset)):
-        assert "began inside epoch 2" in refusal(each)
+    for each in dataset, copy.copy(dataset), pickle.loads(pickle.dumps(dataset)):
+        assert "began inside epoch 2" in refusal(DataLoader(each, None))
     dataset.set_epoch(2)
     assert [run(), run()] == [whole, whole]
+    dataset.set_epoch(2, start=15)
+    run()
+    assert "began inside epoch 2" in refusal(loader)
 
 
 def test_a_worker_that_starts_late_leaves_a_later_resume_point_alone(pin):

@@ -67,7 +67,8 @@ class _Markable:
         self._loader = loader
 
     def __iter__(self) -> Iterator[Any]:
-        return iter(self._loader)
+        items: Iterator[Any] = iter(self._loader)
+        return items
 
     def __len__(self) -> int:
         return len(self._loader)

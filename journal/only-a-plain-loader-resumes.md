@@ -1,0 +1,35 @@
+# Only a plain loader resumes inside an epoch
+
+**Problem.** 0.8.0 let any loader resume if it could [prove its place](a-loader-proves-its-place.md). The proofs followed ids through wrappers, replayed states and probed new passes.
+They took about 2,500 lines, and 32 bugs were found in them. Seven expected failures and two scripts still showed wrong resumes. In each, a right and a wrong loader had looked alike so far:
+a buffer that has given nothing back is a filter, and a state that only a pass's end moves is no state. No further probe could tell them apart.
+
+| option | result |
+| --- | --- |
+| More probes | Not built. Each of the last three rounds of them ended some cases and began others. |
+| Read the epoch again up to the place | Not built. It decodes up to an epoch of audio before the first step, and fails on random augmentation. |
+| Step aside, and believe any `seek` or state | Not built. Lightning gives every rank the first one's state, and none from an epoch's end, so resumes that were right in 0.8.0 would go wrong in silence. |
+| Resume a plain loader, and refuse the rest unless it is `unchecked` (chosen) | `torch/` went from 3,819 lines to about 1,950, and its tests from 3,683 to about 2,900. No expected failure is left. |
+
+A plain loader's steps are its dataset's items, so Lightning's count is a place, and nothing is inferred. Any other loader begins a new pass in each epoch, which needs no place, unless it has a state.
+Wrappers and stateful loaders lose their resume inside an epoch, and must ask for `unchecked`. They also stop paying for a tally at each item and a pickle at each step.
+The inputs of the deleted tests are the tables in `tests/pytorch/loader_shapes.py`. Twelve checkpoints that 0.8.0 saved of plain loaders are a fixture, and resume exactly.
+
+## What the first draft lacked
+
+- **Two things that looked like proofs had to stay.** A `MapDataset` notes its pass, or a loader that hides it is taken for other data. Samplers are told their epoch before a resumed pass, since workers draw their indexes at once.
+- **A mark on the loader is lost on several ranks,** where Lightning makes the loader anew with another sampler. The callback carries it over. Marking the dataset instead would have unchecked its other loaders too.
+- **A pass that outlasts an epoch is a state,** though it has no `state_dict`. An iterator under `limit_train_batches` is one, and so is a wrapper that took an epoch's steps and began no pass. A wrapper that will keep its pass cannot be known by the end of its first epoch.
+- **Several workers that each make their own batches give no place.** That was refused only if the resumed loader had them too. The checkpoint now records it.
+- **torchdata's count is dropped as it is loaded,** and not as it is saved. The checkpoint may be another loader's.
+
+## Outside Lightning
+
+A `seek` served one pass, and the next began the epoch again. So a look at one batch after `seek(0, 4)` trained on four batches twice.
+
+| option | result |
+| --- | --- |
+| Keep the place until a pass ends | Not built. A loop that breaks after n steps and comes back would repeat them. |
+| Refuse the next pass until a new `seek` (chosen) | The guide's loop seeks before every epoch, so it is unchanged. |
+
+Copies and forks of the dataset inherit the refusal. Accelerate's own count of passes is no new `seek`: after a look it announced epoch 0. A place that a Lightning trainer took needs none, since the trainer keeps it.
