@@ -180,8 +180,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [corrections-without-guesses](corrections-without-guesses.md) | A line with audio gives the payload and its place, one without writes its cells, and a dump is refused. | Stands |
 | [lengths-with-their-rows](lengths-with-their-rows.md) | A clip's length lands in the commit of its row. | Stands |
 | [cells-read-back](cells-read-back.md) | Inferred cells are read back, Series have one rule, and `enrich` has `types`. | Stands |
-| [lightning](lightning.md) | A callback follows Lightning's trainer. | In part: a resume now needs proof. |
-| [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | Stands |
+| [lightning](lightning.md) | A callback follows Lightning's trainer. | In part: only a plain loader resumes inside an epoch. |
+| [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | In part: the proofs went, and workers are still briefed. |
+| [only-a-plain-loader-resumes](only-a-plain-loader-resumes.md) | Any other loader is refused inside an epoch, or unchecked. | Stands |
 | [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands, and a source must now show one |
 | [text-in-the-place-of-audio](text-in-the-place-of-audio.md) | A pointer or an error page is reported, and other clips of unknown length are named. | Stands |
 | [one-clock-for-audio](one-clock-for-audio.md) | Lengths and parts go by decoding from the start. | Stands |
