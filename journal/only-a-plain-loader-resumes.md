@@ -22,6 +22,7 @@ The inputs of the deleted tests are the tables in `tests/pytorch/loader_shapes.p
 - **A pass that outlasts an epoch is a state,** though it has no `state_dict`. An iterator under `limit_train_batches` is one, and so is a wrapper that took an epoch's steps and began no pass. A wrapper that will keep its pass cannot be known by the end of its first epoch.
 - **Several workers that each make their own batches give no place.** That was refused only if the resumed loader had them too. The checkpoint now records it.
 - **torchdata's count is dropped as it is loaded,** and not as it is saved. The checkpoint may be another loader's.
+- **`unchecked` first checked nothing.** With torchdata 0.11, a sampler's state from an epoch's last step then emptied the next epoch. An epoch with no step needs no guess, so that is still refused.
 
 ## Outside Lightning
 

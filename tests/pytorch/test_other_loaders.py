@@ -131,6 +131,11 @@ def test_an_unchecked_one_goes_by_its_own_seek_or_state(pin, path, name):
     assert_resumes(lambda *place: unchecked((SOUGHT | COUNTED)[name](pin, *place)), path, 12)
 
 
+def test_it_is_refused_if_it_leaves_an_epoch_no_step(pin, path):
+    assert_refused(lambda *_: unchecked(COUNTED["in order"](pin)), path, 8, "state.*skips all")
+    assert_refused(lambda epoch, _: unchecked(moved(pin, epoch, 8 * epoch)), path, "end", "skips all")
+
+
 def test_each_of_several_must_be_unchecked(pin, path):
     def make(*place):
         return [unchecked(moved(pin, *place)), moved(pin, *place)]

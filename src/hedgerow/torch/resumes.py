@@ -30,6 +30,10 @@ NO_PLACE = (
     " for a plain DataLoader, which with several workers needs batch_size=None and in_order=True. Call"
     f" seek(epoch, done) and {_KEEP_IT}, {_OR_ELSE}"
 )
+STALE_STATE = (
+    "Lightning resumes at the start of an epoch, and the loader's state, from the last step of the one before, skips"
+    f" all of it: let state_dict give the next epoch's start there, {_OR_ELSE}"
+)
 
 
 @public("hedgerow.torch")
