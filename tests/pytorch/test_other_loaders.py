@@ -133,7 +133,8 @@ def test_an_unchecked_one_goes_by_its_own_seek_or_state(pin, path, name):
 
 def test_it_is_refused_if_it_leaves_an_epoch_no_step(pin, path):
     assert_refused(lambda *_: unchecked(COUNTED["in order"](pin)), path, 8, "state.*skips all")
-    assert_refused(lambda epoch, _: unchecked(moved(pin, epoch, 8 * epoch)), path, "end", "skips all")
+    options = {"reload_dataloaders_every_n_epochs": 1}
+    assert_refused(lambda epoch, _: unchecked(moved(pin, epoch, 8 * epoch)), path, 8, "skips all", **options)
 
 
 def test_each_of_several_must_be_unchecked(pin, path):
