@@ -2,6 +2,7 @@
 
 import copy
 import multiprocessing
+import os
 import pickle
 import time
 
@@ -213,6 +214,27 @@ def test_a_forked_rank_has_its_own_place(pin):
     rank.start()
     rank.join()
     assert (rank.exitcode, numbers(dataset)) == (0, [[200, 201, 202]])
+
+
+def test_many_datasets_share_a_few_descriptors(pin):
+    first = IterableDataset(pin, ["n"], batch_size=10)
+    before = len(os.listdir("/proc/self/fd"))
+    many = [copy.copy(first) for _ in range(1000)]
+    assert len(os.listdir("/proc/self/fd")) < before + 20
+    for at, dataset in enumerate(many):
+        dataset.set_epoch(0, start=at % 20, layout=(1, 1))
+    assert [next(iter(each))["n"][0] for each in many[:40]] == [at % 20 * 10 for at in range(40)]
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_a_worker_gets_the_place_of_each_of_several_datasets(pin, start_method):
+    parts = [IterableDataset(pin, ["n"], batch_size=100) for _ in range(4)]
+    options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": start_method}
+    loader = DataLoader(torch.utils.data.ChainDataset(parts), None, **options)
+    for starts in (0, 1, 2, 1), (2, 2, 0, 1):
+        for part, start in zip(parts, starts, strict=True):
+            part.set_epoch(0, start, layout=(1, 1))
+        assert [int(batch["n"][0]) for batch in loader] == [100 * at for s in starts for at in range(s, 3)]
 
 
 def test_accelerate_counts_epochs_unless_the_program_does(pin):

@@ -1,6 +1,7 @@
 """Where a dataset's next pass starts, in memory that a rank shares with its loader's workers."""
 
 import os
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,9 +9,11 @@ from operator import attrgetter
 from typing import NamedTuple
 from weakref import WeakSet
 
+import numpy as np
 import torch.utils.data
 
 from hedgerow.errors import InvalidInput
+from hedgerow.format.claims import I64
 from hedgerow.torch.callers import calling_fetcher, calling_loader
 
 _MOST_WORKERS = 1024
@@ -20,6 +23,39 @@ _SPENT = (
     "the last pass of this dataset began inside epoch {}, and this one would repeat that from its start. Call seek or"
     " set_epoch before each pass, and look at a batch only before that"
 )
+_RECORD = np.dtype(
+    [
+        ("points", np.int64, (_POINTS_KEPT, 3)),
+        ("layout", np.int64, (2, 2)),
+        # When the last point to be used was chosen, a name for the pass that used it, when the last point that a
+        # trainer took was chosen, and the first of these by worker.
+        ("used", np.int64, (3 + _MOST_WORKERS,)),
+    ]
+)
+_MOST_RECORDS_A_BLOCK = 512
+
+
+class _Blocks:
+    """Hands out records of shared memory. A block holds a file descriptor, so each is twice as large as the last.
+
+    A record is never used again, since a worker may still write to it. A block is freed with its last cursor.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._block = torch.zeros(0, device="cpu")
+        self._taken = 0
+
+    def take(self) -> tuple[torch.Tensor, int]:
+        with self._lock:
+            if self._taken == len(self._block):
+                shape = min(2 * self._taken, _MOST_RECORDS_A_BLOCK) or 1, _RECORD.itemsize
+                self._block, self._taken = (
+                    torch.zeros(shape, dtype=torch.uint8, device="cpu").share_memory_(),
+                    0,
+                )
+            self._taken += 1
+            return self._block, self._taken - 1
 
 
 class Point(NamedTuple):
@@ -43,44 +79,45 @@ class Cursor:
         cursors.add(self)
 
     def _allocate(self, point: Point, layout: tuple[int, int], is_spent: bool) -> None:
-        self._points = torch.zeros(_POINTS_KEPT, 3, dtype=torch.int64).share_memory_()
-        self._layout = torch.zeros(2, 2, dtype=torch.int64).share_memory_()
-        # When the last point to be used was chosen, a name for the pass that used it, when the last point that a
-        # trainer took was chosen, and the first of these by worker.
-        self._used = torch.zeros(3 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
+        # A view of the record alone would send a spawned worker the block's descriptor once for each dataset.
+        self._block, self._record = _blocks.take()
         self.layout = layout
         self.move(point.epoch, point.start)
         if is_spent:
-            self._used.numpy()[0] = self._point.chosen
+            self._shared("used")[0] = self._point.chosen
+
+    def _shared(self, field: str) -> I64:
+        numbers: I64 = self._block.numpy()[self._record].view(_RECORD)[field][0]
+        return numbers
 
     @property
     def layout(self) -> tuple[int, int]:
         """The ranks and workers that a `start` refers to, or zeros."""
-        ranks, workers = self._layout[0].tolist()
+        ranks, workers = self._shared("layout")[0].tolist()
         return ranks, workers
 
     @layout.setter
     def layout(self, layout: tuple[int, int]) -> None:
-        self._layout.numpy()[:] = layout
+        self._shared("layout")[:] = layout
 
     @property
     def latest_layout(self) -> tuple[int, int]:
         """The same, or those of a later pass that may prove to be only a look."""
-        ranks, workers = self._layout[1].tolist()
+        ranks, workers = self._shared("layout")[1].tolist()
         return ranks, workers
 
     @latest_layout.setter
     def latest_layout(self, layout: tuple[int, int]) -> None:
-        self._layout.numpy()[1] = layout
+        self._shared("layout")[1] = layout
 
     @property
     def is_used(self) -> bool:
-        return int(self._used[0]) >= self._point.chosen
+        return int(self._shared("used")[0]) >= self._point.chosen
 
     @property
     def is_spent(self) -> bool:
         """Whether a pass has begun inside an epoch, and no trainer knows where the next belongs."""
-        return bool(self._point.start) and self.is_used and int(self._used[2]) < self._point.chosen
+        return bool(self._point.start) and self.is_used and int(self._shared("used")[2]) < self._point.chosen
 
     @property
     def point(self) -> Point:
@@ -88,7 +125,7 @@ class Cursor:
 
     def move(self, epoch: int, start: int) -> None:
         self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
-        points = self._points.numpy()
+        points = self._shared("points")
         points[points[:, 2].argmin()] = self._point
         self._is_the_ranks = torch.utils.data.get_worker_info() is None
 
@@ -104,12 +141,14 @@ class Cursor:
         fetcher = calling_fetcher() if info else None
         is_again, self._last = info is not None and self._last == (name, fetcher), (name, fetcher)
         # A worker may be slow, so its point is the one that was next when it was briefed, or else when it was made.
-        points = sorted((Point(*each) for each in self._points.tolist() if each[2]), key=attrgetter("chosen"))
+        points = sorted(
+            (Point(*each) for each in self._shared("points").tolist() if each[2]), key=attrgetter("chosen")
+        )
         point = points[-1] if self._persisted else self._point
         if briefed and self._is_the_ranks and not is_again:
             point = next((each for each in reversed(points) if each.chosen <= briefed), point)
         self._persisted = info is not None
-        used = self._used.numpy()
+        used = self._shared("used")
         if briefed and self._is_the_ranks:
             is_new = not is_again and point.chosen <= briefed
         else:
@@ -130,9 +169,12 @@ class Cursor:
 
 
 cursors: WeakSet[Cursor] = WeakSet()
+_blocks = _Blocks()
 
 
 def _after_fork() -> None:
+    global _blocks
+    _blocks = _Blocks()  # The free records are the parent's.
     if cursors and calling_loader() is None:
         for cursor in cursors:
             cursor.detach()
