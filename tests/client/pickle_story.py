@@ -1,6 +1,6 @@
 """One of everything that a program may pickle. Run under a release, it writes that release's fixture:
 
-python tests/client/pickle_story.py tests/client/fixtures/pickles-0.4.0.tar.gz
+python tests/client/pickle_story.py tests/client/fixtures/pickles-0.8.0.tar.gz
 """
 
 import contextlib

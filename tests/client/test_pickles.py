@@ -1,4 +1,4 @@
-"""A pickle names only what will not move, and those of earlier releases still load."""
+"""A pickle names only what will not move, and those of 0.8.0 still load."""
 
 import io
 import json
@@ -39,7 +39,7 @@ def filled(tmp_path):
     return store
 
 
-@pytest.fixture(params=["0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.8.0"])
 def old(request, tmp_path):
     """The facts that a release recorded, and a way to load its pickles, pointed at where their store now is."""
     with tarfile.open(Path(__file__).with_name("fixtures") / f"pickles-{request.param}.tar.gz") as tar:
@@ -79,6 +79,7 @@ def test_a_child_process_gets_what_a_snapshot_has_cached(filled):
     assert vars(pickle.loads(pickle.dumps(snapshot))).keys() == {"session", "id"}
 
 
+@pytest.mark.parametrize("old", ["0.5.0", "0.8.0"], indirect=True)
 def test_the_pickles_of_earlier_releases_load(old):
     facts, load = old
     things = load("plain")
@@ -104,3 +105,14 @@ def test_their_loaders_go_on_in_their_own_order(old):
     assert_all_last(loaders)
     for each in pickle.loads(pickle.dumps(loaders)), loaders:
         assert {name: pickle_story.ids_of(loader) for name, loader in each.items()} == facts["ids"]
+
+
+@pytest.mark.parametrize(
+    ("old", "name", "kind"),
+    [("0.4.0", "plain", "Snapshot"), ("0.4.0", "loaders", "Snapshot"), ("0.5.0", "loaders", "Batches")],
+    indirect=["old"],
+)
+def test_an_older_form_is_refused(old, name, kind):
+    pytest.importorskip("torch")
+    with pytest.raises(hedgerow.InvalidInput, match=f"this {kind} was pickled .* again from its pin"):
+        old[1](name)

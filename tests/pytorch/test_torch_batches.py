@@ -353,15 +353,6 @@ def test_one_too_large_to_compare_is_refused_before_such_a_batch(seldom_shared, 
     assert under_way
 
 
-def test_one_that_0_5_0_pickled_keeps_its_order(corpus):
-    sources = [(corpus(clips(300)), 1), (corpus(clips(300)), 1)]
-    before = Batches(sources, ["n"], max_duration=300, order=2)
-    unnamed = pickle.loads(pickle.dumps(before))
-    unnamed._order = None
-    with pytest.warns(UserWarning, match="order=3"):
-        assert numbers(pickle.loads(pickle.dumps(unnamed))) == numbers(before)
-
-
 @pytest.mark.filterwarnings("error")
 def test_a_count_of_batches_must_name_its_order_only_where_the_order_changed(corpus, small_windows):
     large, small, tiny = corpus(clips(900)), corpus(clips(120), 1000), corpus(clips(10), 2000)

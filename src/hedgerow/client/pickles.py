@@ -9,11 +9,26 @@ from typing import Any
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch, Store
 from hedgerow.enrich.protocol import RunInfo
+from hedgerow.errors import InvalidInput
 from hedgerow.util.names import public
 
 
 def _lasting(state: dict[str, Any]) -> dict[str, Any]:
     return {"session": state["session"], "id": state["id"]}
+
+
+def too_old(name: str) -> InvalidInput:
+    return InvalidInput(
+        f"this {name} was pickled by 0.5.0 or earlier, in a form that is no longer read: load the pickle with 0.8.0,"
+        " save it without its snapshots and datasets, and make each again from its pin. Batches need order=1 to go on"
+        " with a run of 0.4.0, and order=2 with one of 0.5.0"
+    )
+
+
+def _restore(snapshot: Snapshot, state: dict[str, Any]) -> None:
+    if state.keys() != _lasting(state).keys():
+        raise too_old("Snapshot")
+    vars(snapshot).update(state)
 
 
 def _for_a_child(snapshot: Snapshot) -> tuple[Any, ...]:
@@ -30,6 +45,5 @@ for _exported in Branch, RunInfo, Snapshot, Store:
     public()(_exported)
 
 Snapshot.__getstate__ = lambda self: _lasting(vars(self))  # type: ignore[method-assign]
-# A pickle of 0.4.0 holds that release's caches.
-Snapshot.__setstate__ = lambda self, state: vars(self).update(_lasting(state))  # type: ignore[attr-defined]
+Snapshot.__setstate__ = _restore  # type: ignore[attr-defined]
 ForkingPickler.register(Snapshot, _for_a_child)

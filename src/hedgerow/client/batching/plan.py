@@ -6,7 +6,6 @@ One that needs fewer batches halves some, and one that needs more spills the res
 To find those, every window must have been counted, which the store does once for all readers.
 """
 
-import warnings
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -66,11 +65,10 @@ class ByDuration:
         max_duration: float,
         column: str,
         order: int | None,
-        refuses_shared: bool = False,
         check: Callable[[Snapshot, I64, pa.Table], None] | None = None,
     ) -> None:
         """`check` sees the positions and the lengths that are read from each source, and may refuse them."""
-        self._refuses_shared, self._check = refuses_shared, check
+        self._check = check
         self._mixture, self._seed, self._most_rows = mixture, seed, batch_size or _WINDOW_ROWS
         self._max_duration, self._column, self._parts_copies = max_duration, column, order != 1
         self._parts_shared = False  # The quota is the same with or without it.
@@ -98,10 +96,8 @@ class ByDuration:
 
     def window(self, epoch: int, number: int) -> list[I64]:
         batches, joins_shared = self._deal(epoch, number)
-        if joins_shared and self._refuses_shared:
+        if joins_shared:
             raise InvalidInput(SHARED_CLIPS)
-        if joins_shared:  # A pickle of 0.5.0 is a run that is under way, and cannot be given an order.
-            warnings.warn(SHARED_CLIPS, stacklevel=1)
         return batches
 
     def _deal(self, epoch: int, number: int) -> tuple[list[I64], bool]:
