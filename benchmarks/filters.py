@@ -108,9 +108,7 @@ def subset(store, name):
 
 
 def spills(store, name):
-    plan = ByDuration(
-        Mixture(store.snapshot(name)), int(time.time()), None, 600, "duration", parts_copies=False
-    )
+    plan = ByDuration(Mixture(store.snapshot(name)), int(time.time()), None, 600, "duration", order=1)
     first, later = (timed(Epoch(plan, 0).count) for _ in range(2))
     print(f"counting an epoch's batches: first reader {first:.2f} s, a later one {later * 1e3:.1f} ms")
 

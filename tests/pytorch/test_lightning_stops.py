@@ -163,7 +163,7 @@ def test_an_unchecked_loader_that_keeps_its_samplers_place_resumes(pin, tmp_path
 
 
 def test_other_data_is_left_as_lightning_has_it_and_needs_no_shared_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(torch.Tensor, "share_memory_", Mock(side_effect=RuntimeError("no /dev/shm")))
+    monkeypatch.setattr(torch.UntypedStorage, "_new_shared", Mock(side_effect=RuntimeError("no /dev/shm")))
 
     def make():
         return DataLoader([{"n": n} for n in range(4)])

@@ -208,12 +208,15 @@ def test_a_copy_has_its_own_place(pin, clone):
 def test_a_forked_rank_has_its_own_place(pin):
     dataset = IterableDataset(pin, ["n"], batch_size=10)
     dataset.set_epoch(0, start=20, layout=(1, 1))
+    others = [copy.copy(dataset) for _ in range(20)]  # The rank needs a large block for these,
+    torch.zeros(1 << 22)  # and cannot use the threads that this starts.
     rank = multiprocessing.get_context("fork").Process(
         target=numbers, args=[dataset], kwargs={"num_workers": 1}
     )
     rank.start()
-    rank.join()
-    assert (rank.exitcode, numbers(dataset)) == (0, [[200, 201, 202]])
+    rank.join(60)
+    rank.kill()
+    assert rank.exitcode == 0 and numbers(dataset) == numbers(others[-1]) == [[200, 201, 202]]
 
 
 def test_many_datasets_share_a_few_descriptors(pin):

@@ -1,5 +1,6 @@
 """Where a dataset's next pass starts, in memory that a rank shares with its loader's workers."""
 
+import math
 import os
 import threading
 import time
@@ -35,6 +36,12 @@ _RECORD = np.dtype(
 _MOST_RECORDS_A_BLOCK = 512
 
 
+def shared_zeros(kind: torch.dtype, *shape: int) -> torch.Tensor:
+    """New shared memory is zero already. Filling a large tensor would use OpenMP, which hangs in a forked child."""
+    storage = torch.UntypedStorage._new_shared(math.prod(shape) * kind.itemsize)
+    return torch.empty(0, dtype=kind, device="cpu").set_(storage, 0, shape)
+
+
 class _Blocks:
     """Hands out records of shared memory. A block holds a file descriptor, so each is twice as large as the last.
 
@@ -49,11 +56,8 @@ class _Blocks:
     def take(self) -> tuple[torch.Tensor, int]:
         with self._lock:
             if self._taken == len(self._block):
-                shape = min(2 * self._taken, _MOST_RECORDS_A_BLOCK) or 1, _RECORD.itemsize
-                self._block, self._taken = (
-                    torch.zeros(shape, dtype=torch.uint8, device="cpu").share_memory_(),
-                    0,
-                )
+                records = min(2 * self._taken, _MOST_RECORDS_A_BLOCK) or 1
+                self._block, self._taken = shared_zeros(torch.uint8, records, _RECORD.itemsize), 0
             self._taken += 1
             return self._block, self._taken - 1
 
