@@ -1,6 +1,9 @@
 """A small import into a large branch costs its own size."""
 
+import random
+import re
 import weakref
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -10,6 +13,9 @@ import hedgerow
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.corpus import import_corpus, payloads, writes
+from hedgerow.corpus.held import Held
+from hedgerow.engine.data.segments import Segments
+from hedgerow.format import recordings
 
 MANY = 5000
 CLIPS = {"c/t.csv": "wav,text\nx/a.wav,one\nx/b.wav,two\n", "c/x/a.wav": "a", "c/x/b.wav": "b"}
@@ -52,21 +58,59 @@ def test_a_correction_scans_nothing(tmp_path, store, scans):
     assert not scans
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a part may be there under any duration, so all ids are read"
+@pytest.mark.parametrize("name", ["old/{n}.wav", "old/{m}.wav@{n}.0+1.0", "old/{m}@{n}.0"])
+@pytest.mark.parametrize(
+    "table", ["audio,start,end\nr.wav,0.25,0.5\n", "id,audio,start,end\nu,r.wav,0.25,0.5\n"]
 )
-def test_a_new_part_of_a_recording_reads_few_ids(tmp_path, store, monkeypatch):
-    read, scan = [], Snapshot.scan
+def test_a_new_part_of_a_recording_reads_few_ids(tmp_path, monkeypatch, name, table):
+    """They are counted in the store, so a filter that only moved the scan there would not pass."""
+    store = hedgerow.connect(tmp_path / "store")
+    main = store.create_branch("main")
+    for start in range(0, MANY, 100):
+        main.import_rows({"id": [name.format(n=n, m=n // 10) for n in range(start, start + 100)]})
+    main.import_rows({"id": ["elsewhere/r.wav@7.0+1.0", "other"]})
+    read, gather = [], Segments.gather_stored
 
-    def counted(*args, **options):
-        batches = list(scan(*args, **options))
-        read.extend(map(len, batches))
-        return batches
+    async def counted(self, runs, count, types):
+        read.append(count)
+        return await gather(self, runs, count, types)
 
-    monkeypatch.setattr(Snapshot, "scan", counted)
-    write(tmp_path, {"c/t.csv": "audio,start,end\nr.wav,0.25,0.5\n", "c/r.wav": wav(0, 1)})
-    import_corpus(store, tmp_path / "c", "main")
-    assert sum(read) < MANY // 10
+    monkeypatch.setattr(Segments, "gather_stored", counted)
+    write(tmp_path, {"c/t.csv": table, "c/r.wav": wav(0, 1)})
+    assert import_corpus(store, tmp_path / "c", "main").added == 1
+    assert 0 < sum(read) < 20
+    store.snapshot("main").scan(["id"]).read_all()
+    assert sum(read) > MANY
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_parts_that_are_listed_are_those_that_a_scan_finds(tmp_path, monkeypatch, seed):
+    draw, store = random.Random(seed), hedgerow.connect(tmp_path / "store")
+    monkeypatch.setattr(recordings, "MOST_LISTED", draw.choice([0, 3, 256]))
+    for limit in "PAGE_SEGMENTS", "PAGE_ROWS", "_STEP_SEGMENTS":
+        monkeypatch.setattr(f"hedgerow.engine.reading.recordings.{limit}", draw.choice([1, 2, 5, 1000]))
+    names = ["a", "b.1", "é", "x@y", ""]
+
+    def some_ids():
+        ends = [["", "d/", "d.e/f/"], names, [".wav", ".FLAC"], ["", "@1.0", "@1.0+2.0", "@1e-05+3.0"]]
+        return sorted({"".join(map(draw.choice, ends)) for _ in range(draw.randint(1, 6))})
+
+    store.create_branch("main").import_rows({"id": some_ids()})
+    for step in range(12):
+        job, ids = store.create_branch(f"job{step}", "main"), some_ids()
+        commit = job.import_rows({"id": ids, "n": [step] * len(ids)}, restore=True)
+        if draw.random() < 0.3:
+            job.remove(ids[:1])
+        elif draw.random() < 0.2:
+            store.revert(commit.id, job.name)
+        if draw.random() < 0.8:
+            store.merge(job.name, "main")
+    for ref in "main", store.pin("main", "some", where="id < 'd/b'").id:
+        ids = store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist()
+        for name in names:
+            found = Held(store, ref).parts_of(recordings.hashes([f"{name}.wav"]))
+            pattern = rf"(.*/)?{re.escape(name)}\.\w+@\d[^@]*"
+            assert sorted(chain(*found)) == sorted(id for id in ids if re.fullmatch(pattern, id))
 
 
 def test_replacing_asks_for_removed_rows_in_bulk(tmp_path, store, monkeypatch):

@@ -4,6 +4,7 @@ from itertools import permutations
 
 import pytest
 from corpora import Lab, wav
+from test_corpus_known_clips import size  # noqa: F401
 
 from hedgerow import InvalidInput
 
@@ -97,3 +98,21 @@ def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
     lab.store.create_branch("main").remove(list(lab.load(files, "x/t.csv", whole_recordings=whole)))
     longer = {"t.csv": "path,start,end\nx/r.wav,1.0,2.0\nx/r.wav,2.0,3.0\n"}
     assert list(lab.load(longer, "t.csv", whole_recordings=not whole)) == ["x/r.wav@2.0+1.0"]
+
+
+@pytest.mark.parametrize("prefix", ["", "en_", "en/"])
+@pytest.mark.parametrize("name", ["r.wav", "r.1.wav", "me@home.wav"])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_part_is_found_under_another_path_and_another_end(lab, monkeypatch, prefix, name, is_listed):
+    """The entries of earlier formats list no recordings."""
+    if not is_listed:
+        monkeypatch.setattr("hedgerow.format.recordings.listed", lambda _: None)
+    files = {"x/t.csv": f"path,start,end\n{name},1.0,2.0\n{name},2.0,3.0\n", f"x/{name}": wav(0, 4)}
+    kept, gone = sorted(lab.load(files, "x/t.csv", id_prefix=prefix))
+    lab.store.branch("main").remove([gone])
+    longer = {"t.csv": f"path,start_ms,end_ms\nx/{name},2000,3000\n"}
+    assert list(lab.load(longer, "t.csv", id_prefix=prefix)) == [kept] and "stays out" in lab.complaints()
+    for file, line in ("t.csv", f"x/{name},1.0,2.5"), ("x/t.csv", f"{name},1.25,2.0"):
+        with pytest.raises(InvalidInput, match="may be the clip"):
+            lab.load({file: f"path,start,end\n{line}\n"}, file, id_prefix=prefix, replace=True)
+    assert list(lab.rows()) == [kept]

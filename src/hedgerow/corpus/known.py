@@ -20,7 +20,7 @@ import pyarrow as pa
 from hedgerow.corpus import text, tree
 from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.detect import Source
-from hedgerow.corpus.held import Held
+from hedgerow.corpus.held import Held, in_parts
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Audio, Chunk, Head, Problem, Reading, Segment, recording_of
 from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
@@ -29,6 +29,8 @@ from hedgerow.corpus.payloads import digests
 from hedgerow.corpus.spellings import SAME_WITHIN_S, Match, Spellings
 from hedgerow.corpus.times import start_column, states_its_unit
 from hedgerow.errors import InvalidInput
+from hedgerow.format import recordings
+from hedgerow.format.claims import I64, joined
 
 _TIMES = re.compile(r"@(\d+(?:\.\d+)?(?:e-\d+)?)(?:\+(\d+(?:\.\d+)?(?:e-\d+)?))?$")
 _SUFFIXES = ("", *AUDIO_SUFFIXES, *map(str.upper, AUDIO_SUFFIXES))
@@ -111,6 +113,7 @@ class KnownClips:
         Of a much larger one only those that the corpus might give, if they can be listed.
         """
         if self._held.rows > SCANNED_FOR_A_ROW * self._rows:
+            recorded = list[I64]()  # the hashes of the recordings of new parts
             for chunk in (each for each in chunks if isinstance(each, Chunk)):
                 present = self._held.among(chunk.ids())
                 rows = [
@@ -119,18 +122,29 @@ class KnownClips:
                 ]
                 if not all(sample in present or self._can_list(names) for sample, names, _ in rows):
                     break
-                guesses = (each for row in rows for each in _guesses(*row, row[0] in present))
-                yield [*present, *self._held.among(guesses)], False
-                new = (row for row in rows if row[0] not in present)
-                yield list(self._held.removed(each for row in new for each in _guesses(*row, False))), True
+                new = [row for row in rows if row[0] not in present]
+                namesakes = {each for row in rows if row[0] in present for each in _guesses(*row, True)}
+                yield [*present, *self._held.among(namesakes)], False
+                # The parts of one recording give the same guesses.
+                alike = {
+                    (names.prefix, *names.paths, *_suffixes(id, file)): (id, names, file)
+                    for id, names, file in new
+                }
+                for lot in in_parts(each for row in alike.values() for each in _guesses(*row, False)):
+                    yield list(self._held.among(lot)), False
+                    yield list(self._held.removed(lot)), True
+                recorded.append(_recordings(names for _, names, _ in new if names.starts != {""}))
             else:
+                if len(hashes := joined(recorded)):
+                    yield from ((part, False) for part in self._held.parts_of(hashes))
+                    yield from ((part, True) for part in self._held.all_removed())
                 return
         yield from ((part.to_pylist(), False) for part in self._held.column("id")) if self._held.rows else ()
         yield from ((part, True) for part in self._held.all_removed())
 
     def _can_list(self, names: _Names) -> bool:
-        """Nothing says which duration another id has, or what a correction's path is the end of."""
-        return names.starts == {""} and (names.has_audio or not self._reading.corrected)
+        """Nothing says what a correction's path is the end of."""
+        return names.has_audio or not self._reading.corrected
 
     def _gather(self, ids: Hashes, parts: Iterable[tuple[list[str], bool]]) -> bool:
         prefixes, found = {prefix for prefix, _ in self._files.values()}, False
@@ -345,9 +359,18 @@ def _guesses(sample: str, names: _Names, recording: object, is_present: bool) ->
     if is_present:
         last = sample.rpartition("/")[2]
         return {f"{each.rpartition('/')[0]}/{last}" for each in paths} if names.has_audio else ()
-    files = (each for each in (sample, recording) if isinstance(each, str) and is_audio_file(each))
-    suffixes = {*_SUFFIXES, *(each[each.rindex(".") :] for each in files)}
+    suffixes = {*_SUFFIXES, *_suffixes(sample, recording)}
     return (each + suffix for each in paths for suffix in suffixes)
+
+
+def _suffixes(*files: object) -> Iterator[str]:
+    return (each[each.rindex(".") :] for each in files if isinstance(each, str) and is_audio_file(each))
+
+
+def _recordings(parts: Iterable[_Names]) -> I64:
+    """The hashes of the recordings that their twins may name, with an audio suffix or without."""
+    paths = {names.prefix + path for names in parts for path in names.paths}
+    return recordings.hashes(path + suffix for path in paths for suffix in ("", ".wav"))
 
 
 def _as_before(audio: Audio, is_sound: bool) -> Segment | None:

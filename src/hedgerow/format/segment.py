@@ -14,7 +14,7 @@ from blake3 import blake3
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
-from hedgerow.format import VERSION, check_version, links, payloads
+from hedgerow.format import VERSION, check_version, links, payloads, recordings
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
@@ -76,6 +76,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_derived: bool = False
     """Whether its header has a derivation."""
     has_links: bool = False
+    recordings: bytes | None = None
+    """For rows, the hashes of the recordings that their ids name. None if they are many, and before format 6."""
 
     @property
     def has_apart(self) -> bool:
@@ -291,6 +293,7 @@ def encode(
         token=op_id if nonce else "",
         is_derived=derivation is not None,
         has_links=has_links,
+        recordings=recordings.listed(columns["id"]) if producer is None else None,
     )
     return Encoded(segment, data, packed)
 

@@ -52,6 +52,7 @@ class Kind(NamedTuple):
     keys: frozenset[str]
     is_removal: bool
     is_derived: bool = False
+    may_name_recordings: bool = False
 
 
 class Segments:
@@ -62,7 +63,7 @@ class Segments:
         self._pages = Pages(objects, cache_bytes * 5 // 8)
         self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 8)
         """What reads took from many small segments, by the addresses and the columns."""
-        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool], int] = {}
+        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool, bool], int] = {}
         self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32, cache_bytes // 12)
         """A number for each `Kind`."""
@@ -322,7 +323,8 @@ class Segments:
         )
 
     def _kind(self, segment: Segment) -> int:
-        key = segment.producer, segment.keys, segment.is_removal, segment.is_derived
+        may_name_recordings = segment.producer is None and segment.recordings != b""
+        key = segment.producer, segment.keys, segment.is_removal, segment.is_derived, may_name_recordings
         if (kind := self._kind_numbers.get(key)) is None:
             kind = self._kind_numbers[key] = len(self._kinds)
             self._kinds.append(Kind(segment.producer, frozenset(segment.keys), *key[2:]))
