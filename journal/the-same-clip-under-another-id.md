@@ -11,7 +11,7 @@ A first version also took equal columns for proof where there was no audio. But 
 
 **Cost.** At first every import into a branch with rows read its ids: a correction of one row among a million went from 0.04 s to 0.8 s, and a fork of a large trunk would have taken minutes.
 Now the scan is used only where it is the cheaper, up to 256 rows of the branch for each of the import. Beyond that, the index is asked for each id that a row could have had: every end of its path, with each audio suffix in lower and upper case or as the row spells it.
-The index holds hashes, so it cannot list ids by a part of them. Two cases therefore still scan, at 0.8 s a million: a new row with a start, whose twin may have any duration, and under `--replace` a new row without audio, whose twin may have any longer path.
+The index holds hashes, so it cannot list ids by a part of them. Two cases therefore still scan, at 0.8 s a million: a new row with a start, whose twin may have any duration, and under `--replace` a new row without audio, whose twin may have any longer path. The first [no longer does](finding-the-parts-of-a-recording.md).
 `--id-column` skips the search. Likely twins are downloaded once. `tests/corpus/test_corpus_costs.py` counts the scans, and the tests of known clips run both ways.
 
 `--replace` also asked for the history of each new row whose audio was found by name, to learn whether it had been removed. One request now answers that for many ids.
