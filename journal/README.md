@@ -184,6 +184,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [a-loader-proves-its-place](a-loader-proves-its-place.md) | Inside an epoch, only a loader that proves its place resumes. | In part: the proofs went, and workers are still briefed. |
 | [only-a-plain-loader-resumes](only-a-plain-loader-resumes.md) | Any other loader is refused inside an epoch, or unchecked. | Stands |
 | [sources-in-one-version](sources-in-one-version.md) | An import notes each source's version at first sight. | Stands, and a source must now show one |
+| [busy-sources](busy-sources.md) | A busy source is read again until the timeout, once for each piece of work. | Stands |
+| [outputs-of-other-tools](outputs-of-other-tools.md) | Whisper's output, YODAS, saved datasets and attached manifests are read by facts in them. | Stands |
+| [finding-the-parts-of-a-recording](finding-the-parts-of-a-recording.md) | A segment's entry lists the recordings that its ids name. | Stands |
 | [text-in-the-place-of-audio](text-in-the-place-of-audio.md) | A pointer or an error page is reported, and other clips of unknown length are named. | Stands |
 | [one-clock-for-audio](one-clock-for-audio.md) | Lengths and parts go by decoding from the start. | Stands |
 | [times-that-nothing-recorded](times-that-nothing-recorded.md) | Where no key says that a row's times cut its clip, its file and its numbers do. | Replaced by new-audio-comes-with-its-times |

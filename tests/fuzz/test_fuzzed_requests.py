@@ -81,7 +81,7 @@ def reads(node):
         (messages.MissingAmong(head, "p", "k"), ids),
         (questions.ListRemoved(head), ids),
         (questions.TraceRemoved(head), ids),
-        (questions.ListParts(head), pa.table({"hash": [1, 2]})),
+        (questions.FindRecordings(head), pa.table({"hash": [1, 2]})),
         (questions.SubsetSources(head), None),
         (questions.NamePayloads(head), ids),
         (questions.PastRows(head, ["text"]), ids),

@@ -291,7 +291,7 @@ READS = [
     messages.SampleMissing("x", "p", "k", []),
     messages.MissingAmong("x", "p", "k"),
     questions.ListRemoved("x"),
-    questions.ListParts("x"),
+    questions.FindRecordings("x"),
     questions.TraceRemoved("x"),
     questions.SubsetSources("x"),
     questions.NamePayloads("x"),
