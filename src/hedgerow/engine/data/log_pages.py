@@ -74,7 +74,7 @@ class LogPages:
             count = min(PAGE_ENTRIES, last + 1 - number + at)
             if entry := _ENTRY.decode(_RAW.decode(_array_head(count) + page)[at]):
                 found[number] = entry
-                self._entries.put(number, entry, ENTRY_BYTES)
+                self._entries.put(number, entry, bytes_of(entry))
         return found
 
     async def _listed(self, lasts: set[int]) -> dict[int, LogPart]:
@@ -97,3 +97,8 @@ def _span(part: LogPart, number: int) -> Span:
 def _array_head(count: int) -> bytes:
     """MessagePack's, for up to 65,535 items."""
     return b"\xdc" + count.to_bytes(2, "big")
+
+
+def bytes_of(entry: Segment | None) -> int:
+    """Roughly, but for its columns' names."""
+    return ENTRY_BYTES + len((entry and entry.recordings) or b"")

@@ -8,7 +8,7 @@ from typing import TypeAlias
 import msgspec
 
 from hedgerow.engine.data import claims
-from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages
+from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages, bytes_of
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims
@@ -198,7 +198,7 @@ class Log:
                 if not (more := more or await self.read(first, BLOCK - len(block))):
                     raise Unavailable(f"the log ends before segment {number}")
                 block = (block + more)[:BLOCK]
-            self._blocks.put(index, block, len(block) * ENTRY_BYTES)
+            self._blocks.put(index, block, sum(map(bytes_of, block)))
             return True, 1
 
         while len(block := self._blocks.get(index) or start) <= number % BLOCK:

@@ -10,7 +10,7 @@ from itertools import accumulate
 from typing import TypeAlias
 
 from hedgerow.engine.data import segment_log
-from hedgerow.engine.data.log_pages import ENTRY_BYTES
+from hedgerow.engine.data.log_pages import bytes_of
 from hedgerow.engine.data.segment_log import PART_BYTES, Fence
 from hedgerow.format.records import LOG_END, LOG_WAITING, LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
@@ -39,7 +39,7 @@ class Sequencer:
     async def _append_all(self, waiting: list[_Append]) -> None:
         while waiting:
             most = waiting[: segment_log.BLOCK]
-            sizes = accumulate(ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in most)
+            sizes = accumulate(bytes_of(each.item[0]) + sum(map(len, each.item[0].keys)) for each in most)
             count = max(1, bisect(list(sizes), PART_BYTES))
             await self._append_part(waiting[:count])
             waiting = waiting[count:]
