@@ -74,6 +74,25 @@ def start(folder: Path, name: str) -> None:
 
 @cluster.command()
 @folder_argument
+@click.argument("names", nargs=-1)
+@click.option(
+    "--timeout",
+    type=click.FloatRange(0),
+    default=300,
+    show_default=True,
+    metavar="SECONDS",
+    help="How long each node may take to catch up.",
+)
+def restart(folder: Path, names: tuple[str, ...], timeout: float) -> None:
+    """Restart this machine's nodes one at a time, while the cluster serves."""
+    from hedgerow.cluster import restarts  # `hedgerow node` does without NumPy and Arrow.
+
+    leave_ctrl_c_to_asyncio()
+    restarts.restart(folder, names, timeout, click.echo)
+
+
+@cluster.command()
+@folder_argument
 def down(folder: Path) -> None:
     """Stop every node of a cluster on this machine."""
     local.down(folder)

@@ -36,6 +36,8 @@ _STOP_S = 10.0
 _WHOLE_S = 10.0
 """Fetching what a lost disk held can take hours, and the cluster serves meanwhile."""
 _POLL_S = 0.05
+_READY_POLL_S = 0.2
+_PROBE_S = {"health": 5, "ready": 20}
 
 
 def up(
@@ -251,6 +253,20 @@ class Local:
     def await_started(self) -> None:
         self.start([node for node in self.cluster.nodes if node.name in self._spawned], timeout_s=20)
 
+    def await_ready(self, node: Node, timeout_s: float) -> None:
+        """Until the next node may be stopped."""
+
+        async def poll() -> None:
+            deadline = time.monotonic() + timeout_s
+            async with self._session() as session:
+                while (answer := await self._probe(session, node, "ready"))[0] != HTTPStatus.OK:
+                    self.require_running([node])
+                    if time.monotonic() > deadline:
+                        raise Unavailable(f"After {timeout_s:g} s, {answer[1]}")
+                    await asyncio.sleep(_READY_POLL_S)
+
+        _run(poll())
+
     def require_running(self, nodes: Sequence[Node] = ()) -> None:
         """Raise if a node that was started here has stopped."""
         for node in nodes or self.cluster.nodes:
@@ -377,7 +393,7 @@ class Local:
         began = progressing_at = time.monotonic()
         async with (
             Supervisors(context) as supervisors,
-            aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, force_close=True)) as session,
+            self._session() as session,
         ):
             while True:
                 # The nodes of a copy of this folder would answer at the same ports.
@@ -404,15 +420,23 @@ class Local:
                 self._spawn(late)  # a node that was just killed looks alive for a moment
                 await asyncio.sleep(_POLL_S)
 
+    def _session(self) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(ssl=self._secrets.client_context(), force_close=True)
+        return aiohttp.ClientSession(connector=connector)
+
     async def _is_healthy(self, session: aiohttp.ClientSession, node: Node) -> bool:
-        url = f"{'https' if self.cluster.tls else 'http'}://{node.address('front')}/health"
-        try:
-            async with asyncio.timeout(5), session.get(url) as response:
+        return (await self._probe(session, node, "health"))[0] == HTTPStatus.OK
+
+    async def _probe(self, session: aiohttp.ClientSession, node: Node, path: str) -> tuple[int | None, str]:
+        """The status of the front's answer, and what it says."""
+        url = f"{'https' if self.cluster.tls else 'http'}://{node.address('front')}/{path}"
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(_PROBE_S[path]), session.get(url) as response:
                 if response.status == HTTPStatus.CONFLICT:
                     raise WrongStore(await response.text())
-                return response.status == 200
-        except (aiohttp.ClientError, OSError):
-            return False
+                if response.content_type == "text/plain":
+                    return response.status, await response.text()
+        return None, f"{node.name} does not serve"
 
     def _last_words(self, node: Node) -> str:
         with self._log(node).open("rb") as log:

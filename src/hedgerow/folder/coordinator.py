@@ -2,33 +2,18 @@
 
 import asyncio
 import os
-import pickle
 import secrets
 import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
-from hedgerow.enrich.dead_links import DeadLinks
-from hedgerow.enrich.lease_clock import LeaseClock
 from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
+from hedgerow.enrich.saved_runs import STATE_VERSION, restore, save
 from hedgerow.errors import Unavailable
 from hedgerow.folder.file_turns import is_held, take_turn
 from hedgerow.storage import stalls
-
-_STATE_CLASSES = {
-    Run.__module__: ("Run", "_Worker"),
-    DeadLinks.__module__: ("DeadLinks", "Misses"),
-    LeaseClock.__module__: ("LeaseClock",),
-    Sync.__module__: ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
-    "collections": ("OrderedDict", "deque"),
-    "datetime": ("datetime", "timedelta", "timezone"),
-}
-"""Only leases are kept, so a file that names a class which has since moved just starts its run afresh."""
-_STATE_VERSION = 2
-"""It rises when a run's state changes shape, so that workers of two releases leave each other's files alone."""
 
 _TURN_SECONDS = LEASE_SECONDS / 2
 _turns: dict[int, threading.Lock] = {}
@@ -51,7 +36,7 @@ class FolderCoordinator:
 
     def _sync(self, message: Sync) -> Reply:
         self._folder.mkdir(exist_ok=True)
-        path = self._folder / f"{message.job.id()}-{_STATE_VERSION}.state"
+        path = self._folder / f"{message.job.id()}-{STATE_VERSION}.state"
         draft = path.with_suffix(".next")
         while True:
             with _turns.setdefault(os.getpid(), threading.Lock()), take_turn(draft, _TURN_SECONDS) as file:
@@ -59,7 +44,7 @@ class FolderCoordinator:
                 if run is None or run.is_over(now):
                     run = Run(message.job, now, secrets.randbits(62), inherited=False)
                 reply = run.sync(message, now)
-                pickle.dump(run, file)
+                file.write(save(run))
                 file.flush()
                 if not is_held(file, draft):
                     continue
@@ -71,19 +56,8 @@ class FolderCoordinator:
                 return reply
 
 
-class _StateOnly(pickle.Unpickler):
-    """Whoever can write to the store's folder must not be able to run code in its readers."""
-
-    def find_class(self, module: str, name: str) -> Any:
-        if name not in _STATE_CLASSES.get(module, ()):
-            raise pickle.UnpicklingError(f"{module}.{name} is not part of a run")
-        return super().find_class(module, name)
-
-
 def _load(path: Path) -> Run | None:
     """The files are never synced, so after a power cut one may hold anything. The run then starts afresh."""
-    with suppress(Exception), path.open("rb") as file:
-        run = _StateOnly(file).load()
-        if isinstance(run, Run):
-            return run
+    with suppress(OSError):
+        return restore(path.read_bytes())
     return None

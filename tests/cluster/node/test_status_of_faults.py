@@ -79,7 +79,7 @@ def test_a_branch_that_goes_meanwhile_is_left_out(tmp_path, monkeypatch):
     assert CliRunner().invoke(main, ["status", "--store", path, "job-1"]).exit_code == 1
 
 
-@pytest.mark.parametrize("path", ["/alive", "/health", "/metrics"])
+@pytest.mark.parametrize("path", ["/alive", "/health", "/ready", "/metrics"])
 def test_a_probe_may_add_a_query(shared_cluster, path):
     assert eventually(lambda: answer(shared_cluster, f"{path}?from=probe"), lambda it: it != 503) == 200
 

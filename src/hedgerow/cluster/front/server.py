@@ -8,7 +8,6 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
-from importlib.metadata import version
 from time import monotonic
 from typing import Any
 
@@ -17,6 +16,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.costs import RequestClass
 from hedgerow.api.outcomes import Failure
+from hedgerow.api.release import RELEASE
 from hedgerow.api.request import Request
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
@@ -75,7 +75,7 @@ _LIFE_SECONDS = 0.2
 _MAP_SECONDS = 0.5
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
-_PLAIN_PATHS = "/alive", "/health", "/metrics"
+_PLAIN_PATHS = "/alive", "/health", "/ready", "/metrics"
 
 logger = logging.getLogger(__name__)
 
@@ -100,6 +100,7 @@ class Front:
         self._me = me
         self._secrets = Secrets(cluster.secrets)
         self._survey = Survey(cluster, peers)
+        self._surveying: asyncio.Task[str | None] | None = None
         self._past: Past | None = None
         self._coordinator = ClusterCoordinator(peers)
         self.engine: Engine | None = None
@@ -264,22 +265,33 @@ class Front:
         status, text = HTTPStatus.OK, "alive"
         if http.head.path == "/metrics":
             return await http.send(status, [await self._metrics.text()], CONTENT_TYPE_LATEST)
-        if http.head.path == "/health" and self._refusal and not self.engine:
+        if http.head.path != "/alive" and self._refusal and not self.engine:
             status, text = HTTPStatus.CONFLICT, self._refusal
-        elif http.head.path == "/health":
+        elif http.head.path != "/alive":
             if disagreement := self._clock.disagreement():
                 raise Unavailable(disagreement)
             await self._ready().refs.get(records.STORE)
             if self._cluster.s3:
                 await probe(self._ready().objects)
             text = "serving"
+            if http.head.path == "/ready":
+                lack = await self._lack()
+                status = HTTPStatus.SERVICE_UNAVAILABLE if lack else HTTPStatus.OK
+                text = f"{self._me.name} {lack or 'is ready'}"
         await http.send(status, [text.encode()], "text/plain; charset=utf-8")
+
+    async def _lack(self) -> str | None:
+        """Anyone may ask, and the answer takes calls to every role. So callers share a survey that is under way."""
+        assert self._refs
+        if not self._surveying or self._surveying.done():
+            self._surveying = spawn(self._survey.lack(self._me, self._refs))
+        return await asyncio.shield(self._surveying)
 
     async def _serve(self, http: Exchange, visit: Visit) -> list[Bytes]:
         path, size = http.head.path, http.head.size
         if not path.startswith(wire.PATH) and re.match(r"/v\d+/", path):
             raise InvalidInput(
-                f"{self._me.name} runs hedgerow {version('hedgerow')}, and does not serve this client's release: "
+                f"{self._me.name} runs hedgerow {RELEASE}, and does not serve this client's release: "
                 "install the same one"
             )
         is_operation = issubclass(REQUESTS.get(visit.name, object), messages.Operation)

@@ -1,17 +1,22 @@
 """The coordinators of a cluster. A run's state is in the memory of one home, which a key in the refs names.
 
 That key is written only when a run starts, moves or ends. A home that is asked about another's run passes the
-message on, and takes the run over once its owner has been silent for a while.
+message on, and takes the run over once its owner has been silent for a while. A home that is told to stop hands
+its runs to another, which then need not wait for the workers to list their leases. See `journal/rolling-restarts.md`.
 """
 
 import asyncio
+import math
 import secrets
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import repeat
 from time import monotonic
 from weakref import WeakValueDictionary
+
+import msgspec
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers, candidates
@@ -19,15 +24,27 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Node
 from hedgerow.enrich.protocol import LEASE_SECONDS, Job, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
+from hedgerow.enrich.saved_runs import STATE_VERSION, restore, save
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Refs
-from hedgerow.util.tasks import Batcher, Waiting
+from hedgerow.util.tasks import Batcher, Waiting, retry, spawn
 
 OWNER = "enrich/"
 _RECHECK_SECONDS = 1.0
 _TAKEOVER_SECONDS = 2.0
 _SWEEP_SECONDS = 600
+_CLAIM_PAUSE_SECONDS, _CLAIM_TRIES = 0.1, 20
 
+
+class _Handover(msgspec.Struct):
+    job: Job
+    revision: int
+    """Of the key that names the giver as the owner."""
+    state_version: int
+    state: bytes
+
+
+_HAND_OVER = Method[_Handover, None]("home", "enrich-hand-over")
 _SYNC = Method[list[Sync], list[Reply]]("home", "enrich")
 _SYNC_PASSED_ON = Method[list[Sync], list[Reply]]("home", "enrich-passed-on")
 _RUNS = Method[None, list[RunInfo]]("home", "runs")
@@ -61,9 +78,11 @@ class _Seat:
     run: Run | None = None
     owner: str | None = None
     revision: int = 0
-    checked: float = float("-inf")
+    checked: float = -math.inf
     failing: tuple[float, float] | None = None
     """When the owner first and last failed to answer."""
+    given: tuple[int, Run] | None = None
+    """A run that its owner has handed over, and the revision at which it owned the key."""
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -73,13 +92,44 @@ class RunHome:
         self._peers = peers
         self._refs = refs
         self._seats: dict[str, _Seat] = {}
+        self._is_stopping = False
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
             **_SYNC.served_by(self._sync),
             **_SYNC_PASSED_ON.served_by(partial(self._sync, pass_on=False)),
             **_RUNS.served_by(self._runs),
+            **_HAND_OVER.served_by(self._receive),
         }
+
+    async def hand_over(self) -> None:
+        """Give each run to the home that would take it over, and coordinate none from now on."""
+        self._is_stopping, giving = True, []
+        others = [node for node in self._peers.live.active() if node != self._me]
+        for seat in self._seats.values():
+            if (run := seat.run) and others:
+                seat.run, given = None, _Handover(run.job, seat.revision, STATE_VERSION, save(run))
+                giving.append(_HAND_OVER.first(self._peers, candidates(others, run.job.id()), given))
+        await asyncio.gather(*giving, return_exceptions=True)
+
+    async def _receive(self, given: _Handover) -> None:
+        """The giver does not wait for the claim, since the journal's leader may be stopping with it."""
+        self._refuse_if_stopping()
+        if given.state_version != STATE_VERSION or not (run := restore(given.state)):
+            raise Unavailable(f"{self._me.name} cannot read the state of that run")
+        seat = self._seats.setdefault(key := OWNER + given.job.id(), _Seat())
+        seat.given, seat.checked = (given.revision, run), -math.inf
+
+        async def claim() -> None:
+            with suppress(Unavailable):
+                pauses = repeat(_CLAIM_PAUSE_SECONDS, _CLAIM_TRIES)
+                await retry(partial(self._find_owner, key, seat, given.job), pauses, Unavailable)
+
+        spawn(claim())
+
+    def _refuse_if_stopping(self) -> None:
+        if self._is_stopping:
+            raise Unavailable(f"{self._me.name} is stopping")
 
     async def sweep(self) -> None:
         """Forget the runs that their workers abandoned."""
@@ -98,11 +148,7 @@ class RunHome:
         job = messages[0].job
         key = OWNER + job.id()
         seat = self._seats.setdefault(key, _Seat())
-        async with seat.lock:
-            if monotonic() - seat.checked > _RECHECK_SECONDS:
-                await self._check(key, seat)
-            if not seat.run and self._is_vacant(seat):
-                await self._claim(key, seat, job)
+        await self._find_owner(key, seat, job)
         if seat.run:
             replies = [seat.run.sync(message, monotonic()) for message in messages]
             await self._end_if_over(key, seat)
@@ -114,26 +160,41 @@ class RunHome:
         except Unavailable:
             now = monotonic()
             recent = seat.failing if seat.failing and now - seat.failing[1] < LEASE_SECONDS else (now, now)
-            seat.failing = recent[0], now
+            seat.failing, seat.checked = (recent[0], now), -math.inf
             raise
         seat.failing = None
         return reply
+
+    async def _find_owner(self, key: str, seat: _Seat, job: Job) -> None:
+        async with seat.lock:
+            if monotonic() - seat.checked > _RECHECK_SECONDS:
+                await self._check(key, seat)
+            self._refuse_if_stopping()
+            if not seat.run and self._is_vacant(seat):
+                await self._claim(key, seat, job)
 
     async def _check(self, key: str, seat: _Seat) -> None:
         (entry,) = await self._refs.get(key)
         owner, revision = (entry.value.decode(), entry.revision) if entry else (None, 0)
         if revision != seat.revision:
             seat.run, seat.owner, seat.revision, seat.failing = None, owner, revision, None
+        # A claim whose answer was lost has made this home the owner.
+        if seat.given and seat.given[0] != revision and (seat.run or owner != self._me.id):
+            seat.given = None
         seat.checked = monotonic()
 
     def _is_vacant(self, seat: _Seat) -> bool:
-        if seat.owner == self._me.id or seat.owner not in self._peers.live.nodes:
+        if seat.given or seat.owner == self._me.id or seat.owner not in self._peers.live.nodes:
             return True
         return seat.failing is not None and seat.failing[1] - seat.failing[0] > _TAKEOVER_SECONDS
 
     async def _claim(self, key: str, seat: _Seat, job: Job) -> None:
         if revision := await self._refs.commit({key: seat.revision}, {key: self._me.id.encode()}):
-            seat.run = Run(job, monotonic(), secrets.randbits(62), inherited=bool(seat.revision))
+            if seat.given:
+                seat.run, seat.given = seat.given[1], None
+                seat.run.heard = monotonic()
+            else:
+                seat.run = Run(job, monotonic(), secrets.randbits(62), inherited=bool(seat.revision))
             seat.owner, seat.revision, seat.failing = self._me.id, revision, None
         else:
             await self._check(key, seat)

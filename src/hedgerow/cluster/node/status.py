@@ -89,6 +89,21 @@ class NodeReport(msgspec.Struct):
     def is_failed(self) -> bool:
         return not self.up or bool(self.stopped) or self.reaches_bucket is False
 
+    def lack(self, map: Map) -> str | None:
+        """Why it does not count as a voter and a holder, as the rest of a sentence."""
+        own = next((it for it in map.machines if it.name == self.name and it.state != "retired"), None)
+        if self.waiting_for:
+            return f"is waiting for {self.waiting_for}"
+        if self.is_failed():
+            return f"has no answer from its {' or '.join(self.stopped)}" if self.stopped else "is down"
+        if not own or own.state not in ("active", "retiring"):
+            return "has not joined yet"
+        if own.id in map.voters and not self.refs_serving:
+            return "does not vote yet"
+        if any(own.id in it.machines for it in map.layouts) and (self.full or self.is_repairing()):
+            return "has a full disk" if self.full else "is still repairing its objects"
+        return "is still indexing" if self.indexing else None
+
 
 class Survey:
     def __init__(self, cluster: Cluster, peers: Peers, supervisors: Supervisors | None = None) -> None:
@@ -226,6 +241,16 @@ class Survey:
         node = self._peers.live.nodes.get(node.id, node)
         await self._judge_reach(node, report := await self._report(node), [])
         return report
+
+    async def lack(self, node: Node, refs: journal.JournalRefs) -> str | None:
+        """Why no other node may be stopped yet, as far as it depends on this one."""
+        current = await self._peers.live.fresh()
+        report = await self.report(node)
+        if not report.lack(current) and any(node.id in share.holders for share in current.index):
+            if not (leader := refs.leader):
+                raise Unavailable("the journal has no leader")
+            await self._judge_index(node, report, (await journal.ask_status(self._peers, leader)).segments)
+        return report.lack(current)
 
     async def _report(self, node: Node) -> NodeReport:
         status, usage, member, copies, position, queues = await asyncio.gather(

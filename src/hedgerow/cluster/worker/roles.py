@@ -4,9 +4,10 @@ import asyncio
 import logging
 import os
 import resource
-from collections.abc import AsyncIterator, Callable
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import cast
 
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
@@ -71,6 +72,8 @@ from hedgerow.util.tasks import spawn
 _BUNDLERS = 8
 _REFUSING_SECONDS = 1.0
 """A process that has slept gets this long to refuse the requests that it has."""
+_HANDOVER_SECONDS = 1.0
+"""Within the grace that the supervisor gives a worker to stop."""
 _SMALL_CACHE_BYTES = 128 << 20
 _FRONT_CACHE_SHARE = 1 / 3
 """Of a core's memory. The rest is for requests in progress and for the index."""
@@ -131,6 +134,8 @@ async def run_home(
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
     handlers |= {**home_handlers(cluster, me), **Prober(cluster, me, peers, objects).handlers()}
     await serve(cluster, me, "home", handlers, prompts=queues.prompts())
+    stop = cache(lambda: spawn(_stop_after(runs.hand_over())))  # Its group and its supervisor both signal it.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop)
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
@@ -148,6 +153,14 @@ async def run_home(
         return (await ask_status(peers, me)).segments
 
     await asyncio.gather(runs.sweep(), steward.run(), Warden(peers, lambda: refs.leader == me, logged).run())
+
+
+async def _stop_after(handover: Awaitable[None]) -> None:
+    try:
+        async with asyncio.timeout(_HANDOVER_SECONDS):
+            await handover
+    finally:
+        os._exit(0)
 
 
 async def run_journal(
