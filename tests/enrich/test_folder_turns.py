@@ -22,14 +22,14 @@ def join(path, name, leaving=False):
 
 
 def join_and_pause_in_the_turn(path):
-    dump = pickle.dump
+    dump = pickle.dumps
 
     def paused(*args):
-        pickle.dump = dump
+        pickle.dumps = dump
         signal.raise_signal(signal.SIGSTOP)
-        dump(*args)
+        return dump(*args)
 
-    pickle.dump = paused
+    pickle.dumps = paused
     join(path, "sleeper")
 
 
