@@ -34,7 +34,7 @@ from hedgerow.cluster.node.map_copies import MapCopies, connect, hear_of, learn_
 from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
-from hedgerow.cluster.settings.config import Cluster, Node, load
+from hedgerow.cluster.settings.config import Cluster, Node, load, within_memory
 from hedgerow.cluster.settings.passing import cluster_environment
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
@@ -66,6 +66,7 @@ def run_node(
     """
     cluster = load(cluster_file)
     me = admission.own_entry(cluster, name)
+    cluster = within_memory(cluster, me)
     migration.require_etcd(cluster, me)
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)

@@ -18,6 +18,7 @@ from msgspec.structs import force_setattr, replace
 
 from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.errors import InvalidInput
+from hedgerow.util import cgroups, memory
 
 Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal"]
 """What listens on each of a node's ports. They are consecutive, in this order."""
@@ -27,6 +28,7 @@ _LEAST_COPIES = 3
 _MOST_UNSTATED_ZONES = 5
 """Clusters whose files say nothing of zones have served with no more than this, and must keep them."""
 _DEAD_MINUTES = 30
+_MEMORY_GB_PER_CORE = 3
 DEFAULT_DATA = "/var/lib/hedgerow"
 
 
@@ -123,7 +125,9 @@ class Cluster(msgspec.Struct, frozen=True):
     """The folder of keys, certificates and tokens."""
     tls: bool
     """False only when every node is on loopback. Supervisors use mutual TLS either way."""
-    memory_gb_per_core: float = 3
+    memory_gb_per_core: float = _MEMORY_GB_PER_CORE
+    states_memory: bool = True
+    """Whether the file gives that figure. Otherwise a node lowers it to what its machine has."""
     etcd: ExistingEtcd | None = None
     s3: S3 | None = None
     must_state_zones: bool = False
@@ -202,7 +206,7 @@ class _File(msgspec.Struct, forbid_unknown_fields=True):
     data: str = DEFAULT_DATA
     port: _Port = DEFAULT_PORT
     cores: _Cores | None = None
-    memory_gb_per_core: Annotated[float, msgspec.Meta(gt=0)] = 3
+    memory_gb_per_core: Annotated[float, msgspec.Meta(gt=0)] | None = None
     secrets: str = "secrets"
     tls: bool | None = None
     etcd: ExistingEtcd | None = None
@@ -242,7 +246,8 @@ def parse(text: str, folder: Path) -> Cluster:
         nodes=nodes,
         secrets=str(folder / file.secrets),
         tls=remote or bool(file.tls),
-        memory_gb_per_core=file.memory_gb_per_core,
+        memory_gb_per_core=file.memory_gb_per_core or _MEMORY_GB_PER_CORE,
+        states_memory=bool(file.memory_gb_per_core),
         etcd=etcd,
         s3=file.s3,
         must_state_zones=not (file.zones or any(entry.zone for entry in file.nodes if entry.storage))
@@ -347,7 +352,22 @@ def copies_in(zones: Sized) -> int:
 
 
 def available_cores() -> int:
-    return len(os.sched_getaffinity(0))
+    """The least of this process's affinity, and the quotas of its container."""
+    return min([len(os.sched_getaffinity(0)), *cgroups.core_limits()])
+
+
+def within_memory(cluster: Cluster, me: Node) -> Cluster:
+    """For a node on its own machine, or in its container, which nodes at the same address share."""
+    if cluster.states_memory:
+        return cluster
+
+    def is_beside(node: Node) -> bool:
+        return node.name != me.name and (
+            node.host == me.host or (is_loopback(node.host) and is_loopback(me.host))
+        )
+
+    cores = me.cores + sum(node.cores for node in cluster.nodes if is_beside(node))
+    return replace(cluster, memory_gb_per_core=min(_MEMORY_GB_PER_CORE, memory.total_bytes() / 1e9 / cores))
 
 
 def default_zones(machines: int, zones: int | None = None) -> list[str]:
