@@ -281,15 +281,7 @@ def test_holders_do_not_repeat_the_work_of_helpers_that_are_all_slow(simulate):
     simulate(story, zones=(1, 1, 1))
 
 
-@pytest.mark.parametrize(
-    "seconds",
-    [
-        0,
-        pytest.param(
-            5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it awaits helpers")
-        ),
-    ],
-)
+@pytest.mark.parametrize("seconds", [0, 1, 5])
 def test_after_a_restart_a_write_waits_for_no_machine_but_one_holder(simulate, seconds):
     """The others answer late, as processes do that are still starting."""
 
@@ -303,7 +295,7 @@ def test_after_a_restart_a_write_waits_for_no_machine_but_one_holder(simulate, s
         network.boot()
         network.patience, began = 60, (clock := asyncio.get_running_loop().time)()
         await network.write(front)
-        assert clock() - began < 3
+        assert clock() - began < 1
 
     simulate(story, zones=(1, 1, 1))
 

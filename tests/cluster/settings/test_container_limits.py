@@ -81,9 +81,7 @@ def test_each_is_the_least_that_the_machine_and_its_groups_leave(
         ("memory_gb_per_core = 3", ["a", "b", "c"], 6, 3),
     ],
 )
-def test_memory_for_each_core_is_by_default_no_more_than_there_is(
-    tmp_path, monkeypatch, top, hosts, gigabytes, expected
-):
+def test_a_core_gets_no_more_memory_than_there_is(tmp_path, monkeypatch, top, hosts, gigabytes, expected):
     monkeypatch.setattr(memory, "total_bytes", lambda: gigabytes * 10**9)
     tables = (
         f'[[nodes]]\nname = "n{at}"\nhost = "{host}"\nport = {7400 + 10 * at}\ndata = "n{at}"\n'

@@ -26,6 +26,8 @@ _OWN_SEGMENTS = 8
 """A holder reads so few by itself."""
 _WAIT_SECONDS, _TIMES_SLOWER = 2, 3
 """A helper is left if it is this far behind most others. If all are slow, doing their work again would not help."""
+_IDLE_SECONDS = 0.25
+"""A holder whose own part is done waits this long, or `_TIMES_SLOWER` times what that took, and then does others'."""
 _SILENCE_SECONDS = 15
 _READS_AT_ONCE = 1024
 _FAR_BEHIND = 200
@@ -51,11 +53,30 @@ class Helpers:
         if len(well) <= 1:
             return found
 
+        clock = asyncio.get_running_loop().time
+        began, is_idle, one_at_a_time = clock(), asyncio.Event(), asyncio.Lock()
+
+        async def stand_in(wanted: Wanted) -> dict[str, bytes]:
+            await is_idle.wait()
+            async with one_at_a_time:
+                return await self.answer(wanted)
+
         async def ask(node: Node, wanted: Wanted) -> None:
+            """The helper races this holder, so one that is still starting holds nothing up."""
+            call = spawn(WORK_OUT.call(peers, node, wanted))
+            tries = [call] if node == peers.live.me else [call, spawn(stand_in(wanted))]
             try:
-                found.update(await WORK_OUT.call(peers, node, wanted))
+                done, _ = await asyncio.wait(tries, return_when=asyncio.FIRST_COMPLETED)
+                if not call.done():
+                    peers.avoid(node, "index")
+                found.update(done.pop().result())
             except Unavailable:
                 peers.avoid(node, "index")
+            finally:
+                abandon(tries)
+            if node == peers.live.me:
+                patience = max(_IDLE_SECONDS, _TIMES_SLOWER * (clock() - began))
+                asyncio.get_running_loop().call_later(patience, is_idle.set)
 
         lists = defaultdict[Node, list[Segment]](list)
         for number, segment in segments.items():
