@@ -133,6 +133,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 
 | entry | decision | status |
 | --- | --- | --- |
+| [forking-the-roles](forking-the-roles.md) | A node's roles are forked from one process that has imported everything. | Stands |
+| [rolling-restarts](rolling-restarts.md) | A rolling restart waits until each node counts, and a stopping node hands its enrichment runs over. | Stands |
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands. Clients now leave a silent node sooner. |
 | [no-stall](no-stall.md) | Clients spread their calls by cost, elections start at once, and a starved leader resigns. | Stands |
 | [crowds-of-workers](crowds-of-workers.md) | Handshakes wait their turn, TLS runs in C, and clients bear with a crowded node. | Stands |
