@@ -175,6 +175,9 @@ STATELESS = SOUGHT | {
     "subclass": lambda pin, *_: DataLoader(OwnItems(pin, ["n"], batch_size=2), None),
     "sampler": lambda pin, *_: DataLoader(rows(pin), 2, sampler=shuffled(0)),
     "hidden dataset": lambda pin, *_: DataLoader(Hidden(rows(pin)), 2),
+    "sampler by epoch": lambda pin, *_: DataLoader(
+        rows(pin), 2, sampler=DistributedSampler(range(ROWS), 1, 0)
+    ),
     "eager sampler": lambda pin, *_: Eager(rows(pin), 2, sampler=DistributedSampler(range(ROWS), 1, 0)),
 }
 
@@ -289,3 +292,76 @@ STATEFUL = COUNTED | {
     "lacks its buffer": keeping(buffering),
     "beside a plain one": lambda pin, *_: [Keeping(pin, spanning), DataLoader(stream(pin), None)],
 }
+
+
+class Kept(Wrapper):
+    items = None
+
+    def __iter__(self):
+        self.items = iter(self.source) if self.items is None else self.items
+        return self.items
+
+
+class Sliced(torch.utils.data.IterableDataset):
+    """Each epoch is the next two items of one pass."""
+
+    def __init__(self, source, items=None):
+        self.source, self.items = source, items
+
+    def __len__(self):
+        return 2
+
+    def __iter__(self):
+        self.items = iter(self.source) if self.items is None else self.items
+        return islice(self.items, 2)
+
+
+class Prefetcher(Wrapper):
+    """It refers to its pass until the next begins."""
+
+    def __iter__(self):
+        self.items = iter(self.source)
+        return self
+
+    def __next__(self):
+        return next(self.items)
+
+
+def endless(source):
+    while True:
+        yield from source
+
+
+def lasting(dataset, size=None):
+    return DataLoader(dataset, size, num_workers=1, persistent_workers=True)
+
+
+KEEPING = {
+    "generator": (lambda pin: (each for each in stream(pin)), 2),
+    "kept": (lambda pin: Kept(stream(pin)), 2),
+    "kept in a loader": (lambda pin: DataLoader(Kept(stream(pin)), None), 2),
+    "kept workers": (lambda pin: Kept(DataLoader(stream(pin, 6), None, num_workers=2)), 2),
+    "kept sampler": (lambda pin: Kept(DataLoader(rows(pin), 2)), 2),
+    "kept buffer": (lambda pin: Kept(Through(list, stream(pin))), 2),
+    "buffer that may be kept": (lambda pin: STATELESS["eager sampler"](pin), 2),
+    "own length": (lambda pin: Sliced(stream(pin)), None),
+    "endless": (lambda pin: Sliced(Through(endless, moved(pin, 0, 0, max_duration=2))), None),
+    "in a worker": (lambda pin: lasting(Sliced(stream(pin))), None),
+    "around persistent workers": (lambda pin: Sliced(lasting(rows(pin), 2)), None),
+    "begun before the fit": (lambda pin: Sliced(None, iter(stream(pin))), None),
+    "beside another": (lambda pin: [stream(pin, 8), Sliced(None, iter(stream(pin)))], None),
+}
+"""Each may go on with its pass in the next epoch, under this `limit_train_batches`, and has no `state_dict`."""
+
+RENEWING = {
+    "wrapper in workers": (lambda pin: DataLoader(Wrapper(stream(pin)), None, num_workers=2), 3),
+    "wrapper of workers": (lambda pin: Wrapper(DataLoader(stream(pin), None, num_workers=2)), 3),
+    "wrapper in persistent workers": (lambda pin: lasting(Wrapper(stream(pin))), None),
+    "persistent sampler": (lambda pin: lasting(rows(pin), 2), 3),
+    "persistent pair": (lambda pin: [lasting(stream(pin)), lasting(stream(pin, 4))], 3),
+    "prefetcher": (lambda pin: Prefetcher(moved(pin, 0, 0)), None),
+    "prefetcher of rows": (lambda pin: Prefetcher(DataLoader(rows(pin), 2)), None),
+    "prefetcher of workers": (lambda pin: Prefetcher(lasting(stream(pin))), None),
+    "endless": (lambda pin: Through(endless, stream(pin)), 11),
+}
+"""Each begins anew in every epoch."""

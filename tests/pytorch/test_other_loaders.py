@@ -11,7 +11,7 @@ lightning = pytest.importorskip("lightning")
 
 import test_lightning_defaults
 import torch
-from loader_shapes import COUNTED, SOUGHT, STATEFUL, STATELESS, moved, rows, stream
+from loader_shapes import COUNTED, KEEPING, RENEWING, SOUGHT, STATEFUL, STATELESS, moved, rows, stream
 from test_lightning_defaults import QUIET, Killed, Wrapper
 from test_lightning_loaders import fit, numbers, pin, store  # noqa: F401
 from test_lightning_stops import run
@@ -51,7 +51,7 @@ def test_one_with_no_state_resumes_only_at_an_epochs_end(pin, path, name):
 
 @pytest.mark.parametrize("max_steps", [-1, 99])
 @pytest.mark.parametrize(("stop", "limit"), [(8, None), (5, 5), ("end", 5)])
-@pytest.mark.parametrize("name", ["no seek", "eager sampler"])
+@pytest.mark.parametrize("name", ["no seek", "sampler by epoch"])
 def test_an_epoch_ends_with_its_last_step_or_at_a_limit(pin, path, name, stop, limit, max_steps):
     assert_resumes(
         lambda *_: STATELESS[name](pin), path, stop, limit_train_batches=limit, max_steps=max_steps
@@ -90,22 +90,38 @@ def test_a_plain_loader_may_take_over_at_an_epochs_end(pin, path, stop):
     assert fit(plain, path) == fit(plain)[8:]
 
 
-class Kept(Wrapper):
-    items = None
+@pytest.mark.parametrize("name", KEEPING)
+def test_one_whose_pass_outlasts_an_epoch_is_refused(pin, path, name):
+    make, limit = KEEPING[name]
+    for stop in 2, "end":
+        assert_refused(lambda *_: make(pin), path, stop, "outlasts.*unchecked", limit_train_batches=limit)
 
-    def __iter__(self):
-        self.items = self.items or iter(self.source)
-        return self.items
 
-
-@pytest.mark.parametrize(("keep", "stop"), [(lambda it: (each for each in it), 2), (Kept, 4)])
-def test_a_pass_that_outlasts_an_epoch_is_a_state(pin, path, keep, stop):
+@pytest.mark.parametrize("name", ["generator", "kept"])
+@pytest.mark.parametrize("stop", [2, 4])
+def test_so_it_is_from_a_checkpoint_that_is_saved_after_the_fit(pin, path, name, stop):
     def steps(*stop):
-        return run(lambda: keep(stream(pin)), path, *stop, limit_train_batches=2)
+        return run(lambda: KEEPING[name][0](pin), path, *stop, limit_train_batches=2)
 
     steps("stop, save afterwards", stop)
     with pytest.raises(hedgerow.InvalidInput, match="outlasts an epoch"):
         steps()
+
+
+@pytest.mark.parametrize("name", RENEWING)
+def test_one_whose_passes_end_or_are_closed_resumes(pin, path, name):
+    make, limit = RENEWING[name]
+    for stop in limit or 8, "end":
+        assert_resumes(lambda *_: make(pin), path, stop, limit_train_batches=limit)
+
+
+def test_a_wrapper_is_refused_if_the_checkpoint_does_not_say_how_its_passes_ended(pin, path):
+    fit(make := lambda *_: Wrapper(stream(pin)), path, "end")
+    del (checkpoint := torch.load(path))["hedgerow"]["is_closed"]
+    torch.save(checkpoint, path)
+    with pytest.raises(hedgerow.InvalidInput, match="does not record"):
+        fit(make, path)
+    assert fit(lambda *_: unchecked(make()), path) == fit(make)[8:]
 
 
 def test_a_seek_that_is_left_from_the_last_epoch_is_refused(pin, path):

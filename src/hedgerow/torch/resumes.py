@@ -1,8 +1,8 @@
 """The rule of a resume under Lightning.
 
 Only a plain loader resumes inside an epoch: its steps are one dataset's own items, so Lightning's count of them is a
-place in that dataset. Any other loader resumes at an epoch's end if it has no state, and is otherwise refused, unless
-it is `unchecked`. See `journal/only-a-plain-loader-resumes.md`.
+place in that dataset. Any other loader resumes at an epoch's end if it has no state and left no pass open.
+It is otherwise refused, unless it is `unchecked`. See `journal/only-a-plain-loader-resumes.md`.
 """
 
 import math
@@ -21,8 +21,12 @@ _BE_PLAIN = (
     f" work to collate_fn, mix sources in Batches, {_KEEP_IT}"
 )
 HAS_A_STATE = (
-    "Lightning resumes a loader that has a state of its own, or whose pass outlasts an epoch, so rows could be"
-    f" repeated and skipped. {_BE_PLAIN}, or use a loader with no state"
+    "Lightning resumes a loader that has a state of its own, so rows could be repeated and skipped."
+    f" {_BE_PLAIN}, or use a loader with no state"
+)
+MAY_OUTLAST = (
+    "the checkpoint does not record that this loader's passes ended with their epoch, and one that outlasts an epoch"
+    f" would begin again and repeat rows. {_BE_PLAIN}: if it begins anew in each epoch, it has none to keep"
 )
 NOT_PLAIN = f"Lightning resumes inside an epoch, where this loader would repeat and skip rows. {_BE_PLAIN}, {_OR_ELSE}"
 NO_PLACE = (
