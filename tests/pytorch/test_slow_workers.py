@@ -52,7 +52,8 @@ def test_a_seek_does_not_move_the_pass_that_has_begun(pin, monkeypatch):  # noqa
         batches.seek(epoch + 1)
         with monkeypatch.context() as worker:
             worker.setattr(
-                "torch.utils.data._utils.worker._worker_info", SimpleNamespace(id=0, num_workers=1)
+                "torch.utils.data._utils.worker._worker_info",
+                SimpleNamespace(id=0, num_workers=1, dataset=forked),
             )
             worker.setattr("hedgerow.torch.workers._line", line)
             seen.append(list(map(numbers, forked)))
