@@ -59,11 +59,13 @@ class NoteTree(Generic[T]):
                 children[slot] = await self.rewrite(children.get(slot), part, depth, out, level + 1)
             out.append(NoteNode(children))
             times = [each.merged_at for each in children.values()]
+            reach = min(each.reach for each in children.values())
         else:
             self.kind.of(leaf := Notes()).update(notes)
             out.append(NoteNode({}, leaf))
             times = [each.merged_at for each in leaf.standing.values()]
-        return Subtree(pointer("", len(out) - 1), depth, max(times, default=0))
+            reach = min(leaf.reach.values(), default=0)
+        return Subtree(pointer("", len(out) - 1), depth, max(times, default=0), reach)
 
     async def _open(self, at: Subtree | None) -> NoteNode:
         return await self.nodes.note_node(at.node) if at else _EMPTY

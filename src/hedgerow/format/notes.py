@@ -10,6 +10,7 @@ import msgspec
 
 T = TypeVar("T")
 ANY_TIME = 1 << 62
+SCREENED_SINCE = ""
 
 
 class Standing(NamedTuple):
@@ -53,6 +54,13 @@ class Notes(msgspec.Struct, array_like=True):
     missed: dict[str, int] = {}
     taken_back: dict[str, int] = {}
     """These two are format 4's `Switches`."""
+    reach: dict[str, int] = {}
+    """By op id, the least depth from which a revert may concern a fork of this branch. See `revert_screen`."""
+    witnesses: dict[str, int] = {}
+    """0 by the number of the last segment of each reverted merge's source.
+
+    By `SCREENED_SINCE`, the depth from which this and `reach` have been kept for every revert that came.
+    """
 
     def __len__(self) -> int:
         return sum(map(len, msgspec.structs.astuple(self)))
@@ -79,6 +87,8 @@ MERGED: Kind[Merged] = Kind("merged")
 JOINED: Kind[int] = Kind("joined")
 MISSED: Kind[int] = Kind("missed")
 TAKEN_BACK: Kind[int] = Kind("taken_back")
+REACH: Kind[int] = Kind("reach")
+WITNESSES: Kind[int] = Kind("witnesses")
 KINDS: list[Kind[Any]] = [Kind(name) for name in Notes.__struct_fields__]
 
 

@@ -54,6 +54,8 @@ class Subtree(NamedTuple):
     """That of the commit that stored it, which is among the first parents of all that have it."""
     merged_at: float
     """The latest of its `Standing` notes', or 0."""
+    reach: int = 0
+    """The least of its notes of that kind, or 0."""
 
 
 class Base(msgspec.Struct, frozen=True, array_like=True, tag=0):

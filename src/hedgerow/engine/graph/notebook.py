@@ -1,6 +1,6 @@
 """`Notebook`: all the notes of one version. Trees that it shares with others are overridden by a short tail."""
 
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -33,7 +33,7 @@ class Notebook:
 
     async def beyond(
         self, kind: Kind[T], other: "Notebook", matters: Test = lambda _: True
-    ) -> AsyncIterator[tuple[str, T, T | None]]:
+    ) -> AsyncGenerator[tuple[str, T, T | None], None]:
         """The keys that the other lacks, or has otherwise, with both notes. It may skip what does not matter."""
         tree, root = NoteTree(self.nodes, kind), self.roots.get(kind.name)
         recent = kind.of(self.tail) | (kind.of(other.tail) if root and matters(root) else {})

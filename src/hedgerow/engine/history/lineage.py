@@ -39,7 +39,7 @@ async def _landmarks(
         is_full = len(commit.forks) >= MAX_FORKS
         key = (line, depth) if is_full else line
         if (found := engine.landmarks.get(key)) is None:
-            found = await (_at_depth(engine, commit_id, depth) if is_full else _subset_of(engine, line))
+            found = await (at_depth(engine, commit_id, depth) if is_full else _subset_of(engine, line))
             engine.landmarks.put(key, found, 1)
         commit_id = found
 
@@ -64,7 +64,7 @@ async def comes_from(engine: Engine, commit_id: Pointer, line: str) -> bool:
     return any([line in (each.line, *each.forks) async for each in landmarks(engine, commit_id)])
 
 
-async def _at_depth(engine: Engine, head: Pointer, depth: int) -> Pointer:
+async def at_depth(engine: Engine, head: Pointer, depth: int) -> Pointer:
     async def is_as_deep(commit_id: Pointer) -> bool:
         return (await engine.commits.get(commit_id)).depth >= depth
 

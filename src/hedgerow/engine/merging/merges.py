@@ -33,7 +33,7 @@ from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.links import meetings
 from hedgerow.engine.merging import bulk, hidden_reruns, left_out, old_subsets, renewals, spare_bases
-from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, reverted, union
+from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, revert_screen, reverted, union
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
@@ -143,20 +143,23 @@ class Merge:
         )
         draft.source_id = source_id
         draft.order.kind = None if self._policy == "merge" else "removal"
-        await reverted.refuse_repeat(draft, self._action, source_id, source)
         ours = union.Side(await engine.commits.get(ref.head), draft.target.notes)
         theirs = union.Side(await engine.commits.get(source_id), source.notes)
+        forked, taken = union.fork_depth(ours, theirs), union.depth_taken(ours, theirs)
+        suspects = await revert_screen.concerning(draft, source, forked, taken)
+        await reverted.refuse_repeat(draft, self._action, source, suspects, taken)
         draft.notes = await union.merged(ours, theirs)
-        await reverted.note_merge(draft, source)
+        await reverted.note_merge(draft, source, forked)
         await old_undos.check_merge(draft, self._action, source, self._policy == "source")
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
         difference = await repeats.difference(draft, source_id, theirs.commit, source)
-        reverts = await known_reverts.beyond(attempt, draft.target, source)
+        reverts = await known_reverts.beyond(attempt, draft.target, source, suspects, taken)
         await renewals.note(draft, source, reverts)
         await _Planner(draft, source, self._policy, self._parts, self._read).plan(difference)
         if not (draft.conflicts.total or draft.clashes):
             await left_out.count(draft, source_id, source, self._policy, reverts)
+            await revert_screen.note_merge(draft)
         return draft
 
     async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:

@@ -21,11 +21,11 @@ from hedgerow.format.states import LIVE, SEEN
 
 
 async def note(draft: Draft, source: Version, reverts: list[Revert]) -> None:
-    """`reverts` are the target's that the source lacks."""
+    """`reverts` are the target's that the source lacks. The draft has noted those that it lacks itself."""
     attempt, target = draft.attempt, draft.target
     theirs = []
     if target.manifest.removals and source.manifest.removals:
-        theirs = await known_reverts.beyond(attempt, source, target)
+        theirs = await known_reverts.beyond(attempt, source, target, draft.notes.reverts)
     sides = (attempt.branch(draft.branch)[0].head, source, theirs), (draft.source_id, target, reverts)
     for renewed, (side_id, other, lacked) in zip(draft.renewed, sides, strict=True):
         renewed += await ended_by(draft, side_id, other, lacked)

@@ -3,6 +3,7 @@
 Its notes list them. Format 3 listed only those that refuse merges, so the others are found by their segments.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -65,16 +66,24 @@ class Revert:
         return self.merges is None or any(merge.time < commit.time for merge in self.merges)
 
 
-async def beyond(attempt: Attempt, target: Version, source: Version) -> list[Revert]:
-    """Those of the target that the source lacks, unless the two have nothing to do with each other."""
-    unlisted = await _unlisted(attempt.engine, target, source)
-    op_ids = {op_id for op_id in unlisted if not await source.notes.has(REVERTS, op_id)}
-    lacked = (each async for each, _, known in target.notes.beyond(REVERTS, source.notes) if known is None)
-    op_ids.update(filter(None, [await anext(lacked, "")]))
+async def beyond(
+    attempt: Attempt, target: Version, source: Version, among: Collection[str] | None = None, depth: int = -1
+) -> list[Revert]:
+    """Those of the target that the source lacks, unless the two have nothing to do with each other.
+
+    Of those that its notes list, only the ones `among` these op ids are meant. The source has those up to `depth`.
+    """
+    named = await _unlisted(attempt.engine, target, source) | set(among or ())
+    op_ids = {op_id for op_id in named if not await source.notes.has(REVERTS, op_id)}
+    listed = target.notes.beyond(REVERTS, source.notes, lambda subtree: subtree.depth > depth)
+    lacked = (each async for each, _, known in listed if known is None)
+    if among is None:
+        op_ids.update(filter(None, [await anext(lacked, "")]))
     if not (op_ids and await _may_meet(attempt.engine, target, source)):
         return []
-    op_ids.update([each async for each in lacked])
-    found = await map_eagerly(lambda op_id: _read(attempt, op_id), sorted(op_ids), _AT_ONCE)
+    if among is None:
+        op_ids.update([each async for each in lacked])
+    found = await map_eagerly(lambda op_id: read(attempt, op_id), sorted(op_ids), _AT_ONCE)
     return [each for each in found if each]
 
 
@@ -102,7 +111,7 @@ async def _may_meet(engine: Engine, target: Version, source: Version) -> bool:
     return False
 
 
-async def _read(attempt: Attempt, op_id: str) -> Revert | None:
+async def read(attempt: Attempt, op_id: str) -> Revert | None:
     engine, commit_id = attempt.engine, await descent.commit_of(attempt, op_id)
     if not (commit := await descent.if_kept(engine, commit_id)):
         return None
@@ -117,13 +126,13 @@ async def _read(attempt: Attempt, op_id: str) -> Revert | None:
     written = {
         n: each for n, each in (await engine.segments.entries(commit.segments)).items() if each.producer
     }
-    undone = [
-        await _undone(engine, it, merge) for it, merge in merges.items() if merge and reverted.split(it)[1]
+    found = [
+        await undone(engine, it, merge) for it, merge in merges.items() if merge and reverted.split(it)[1]
     ]
-    return Revert(commit, version, None if is_unknown else kept, before, written, undone)
+    return Revert(commit, version, None if is_unknown else kept, before, written, found)
 
 
-async def _undone(engine: Engine, entry: str, merge: StoredCommit) -> Undone:
+async def undone(engine: Engine, entry: str, merge: StoredCommit) -> Undone:
     _, merge_id = reverted.split(entry)
     before, after = [await engine.commits.version(each) for each in (merge.parents[0], merge_id)]
     if (found := engine.overlays.get(merge_id)) is None:

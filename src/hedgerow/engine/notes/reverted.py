@@ -11,6 +11,7 @@ On a protected branch it takes the right to replace.
 """
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress
@@ -32,6 +33,7 @@ from hedgerow.engine.history.descent import (
     unless_collected,
 )
 from hedgerow.format.claims import Mask
+from hedgerow.format.note_tree import Test
 from hedgerow.format.notes import REVERTS, STANDING, Standing
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import DATE_PRODUCER, ROW_PRODUCER
@@ -111,10 +113,10 @@ async def note_revert(
         draft.notes.reverts[op_id] = entries
 
 
-async def note_merge(draft: Draft, source: Version) -> None:
-    """Take over the reverts of this branch's own merges that were made, or undone, on the source."""
+async def note_merge(draft: Draft, source: Version, fork_depth: int) -> None:
+    """Take over the reverts of this branch's own merges that the source has made or undone since they parted."""
     engine, target, (ref, _) = draft.engine, draft.target, draft.attempt.branch(draft.branch)
-    for entry, note in await _beyond(source, target):
+    for entry, note in await _beyond(source, target, lambda subtree: subtree.depth > fork_depth):
         if op_id := note.op_id:
             merge = await if_kept(engine, split(entry)[1])
             is_own = merge and await follows(engine, await engine.commits.get(ref.head), merge)
@@ -136,10 +138,15 @@ async def _take_over(draft: Draft, entry: str, note: Standing, revert: StoredCom
     draft.notes.standing[entry] = note._replace(earlier=(await _standing(draft.target, entry)).earlier)
 
 
-async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
-    """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
-    engine, commits = draft.engine, draft.engine.commits
-    for entry, op_id in await _suspects(draft, source_id, source):
+async def refuse_repeat(
+    draft: Draft, action: str, source: Version, among: Collection[str] | None, depth: int
+) -> None:
+    """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits.
+
+    Only the reverts `among` these op ids can be meant, if that is known, and none that the target had at `depth`.
+    """
+    engine, commits, source_id = draft.engine, draft.engine.commits, draft.source_id
+    for entry, op_id in await _suspects(draft, source, among, depth):
         merged_id, _ = split(entry)
         if not (work := await last_change(engine, merged_id)):
             continue
@@ -178,23 +185,34 @@ async def _standing(version: Version, entry: str) -> Standing:
     return await version.notes.get(STANDING, entry) or _NEVER_REVERTED
 
 
-async def _beyond(version: Version, other: Version, since: float = -math.inf) -> list[tuple[str, Standing]]:
-    """The entries that the other lacks, or has for another revert. Those merged before this time may be missing."""
-    found = version.notes.beyond(STANDING, other.notes, lambda subtree: subtree.merged_at >= since)
+async def _beyond(
+    version: Version, other: Version, matters: Test = lambda _: True
+) -> list[tuple[str, Standing]]:
+    """The entries that the other lacks, or has for another revert. Those that do not matter may be missing."""
+    found = version.notes.beyond(STANDING, other.notes, matters)
     return sorted(
         [(entry, note) async for entry, note, known in found if not known or known.op_id != note.op_id]
     )
 
 
-async def _suspects(draft: Draft, source_id: Pointer, source: Version) -> list[tuple[str, str]]:
+async def _suspects(
+    draft: Draft, source: Version, among: Collection[str] | None, depth: int
+) -> list[tuple[str, str]]:
     """The standing reverts whose work the source may have. The others are ruled out in bulk, by `_may_follow`."""
-    engine = draft.engine
-    began = await _beginning(engine, source_id) if STANDING.name in draft.target.notes.roots else -math.inf
-    notes = await _beyond(draft.target, source, began)
+    engine, target = draft.engine, draft.target
+    if among is None:
+        began = (
+            await _beginning(engine, draft.source_id) if STANDING.name in target.notes.roots else -math.inf
+        )
+        notes = await _beyond(target, source, lambda it: it.merged_at >= began and it.depth > depth)
+    else:
+        entries = sorted({entry for op_id in among for entry in await entries_of(target, op_id)})
+        notes = [(entry, await _standing(target, entry)) for entry in entries]
+        notes = [each for each in notes if each[1].op_id != (await _standing(source, each[0])).op_id]
     if not (standing := [(entry, note.op_id) for entry, note in notes if note.op_id]):
         return []
     witnesses = await map_eagerly(
-        partial(_witness_of_work, engine), [e for e, _ in standing], _COMMITS_AT_ONCE
+        partial(witness_of_work, engine), [e for e, _ in standing], _COMMITS_AT_ONCE
     )
     return list(compress(standing, (await _may_follow(source, witnesses)).tolist()))
 
@@ -210,7 +228,7 @@ async def _beginning(engine: Engine, head: Pointer) -> float:
     return began
 
 
-async def _witness_of_work(engine: Engine, entry: str) -> int:
+async def witness_of_work(engine: Engine, entry: str) -> int:
     if (witness := engine.witnesses.get(entry)) is None:
         work = await last_change(engine, split(entry)[0])
         engine.witnesses.put(entry, witness := await _witness(engine, work[0]) if work else 0, 1)

@@ -21,6 +21,18 @@ class Side(NamedTuple):
         return {**self.commit.forks, self.commit.line: self.commit.depth}
 
 
+def fork_depth(ours: Side, theirs: Side) -> int:
+    """That of the last commit among the first parents of both, or -1 if their lines name none."""
+    own = ours.lines()
+    return max(min(depth, own.get(line, -1)) for line, depth in theirs.lines().items())
+
+
+def depth_taken(ours: Side, theirs: Side) -> int:
+    """How far theirs has had our first parents, by forking or by merging them since."""
+    taken = (min(depth, theirs.commit.taken.get(line, -1)) for line, depth in ours.lines().items())
+    return max(fork_depth(ours, theirs), *taken)
+
+
 async def merged(ours: Side, theirs: Side) -> Notes:
     """What ours gains. It reads only what their first parents have stored since the last one that ours has had."""
     had, gained, read = await _depth_had(ours, theirs), Notes(), set[Subtree]()
@@ -48,9 +60,8 @@ async def _greater(
 
 
 async def _depth_had(ours: Side, theirs: Side) -> int:
-    own, lines = ours.lines(), theirs.lines()
-    had = max(min(depth, own.get(line, -1)) for line, depth in lines.items())
-    for line, depth in lines.items():
+    had = fork_depth(ours, theirs)
+    for line, depth in theirs.lines().items():
         if depth > had and any(root.depth > had for root in theirs.notes.roots.values()):
             had = max(had, min(depth, await ours.notes.get(JOINED, line) or -1))
     return had

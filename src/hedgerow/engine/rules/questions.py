@@ -27,6 +27,14 @@ def has_puts_of(one: Cell, other: Cell, _: Namer) -> bool:
     return all(any(are_equal(name, own) for own in one.puts) for name in other.puts)
 
 
+def has_new_puts(one: Cell, other: Cell, _: Namer) -> bool:
+    return not one.puts.keys() <= other.puts.keys()
+
+
+def has_had_content(one: Cell, other: Cell, _: Namer) -> bool:
+    return any(are_equal(put.content, other.content) for put in one.puts.values())
+
+
 def times_of_writes(one: Cell, _: Cell, __: Namer) -> list[int]:
     return sorted(put.time for put in one.puts.values() if put.time)
 

@@ -28,7 +28,7 @@ from hedgerow.engine.drafting.conflicts import Cause, Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.notes import detach_notes, old_undos, reverted
+from hedgerow.engine.notes import detach_notes, old_undos, revert_screen, reverted
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.rules.rulings import are_equal
@@ -175,6 +175,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     await _Revert(draft, undone, before, after).plan()
     draft.reverted = commit_id
     await reverted.note_revert(draft, commit_id, undone, before, after)
+    await revert_screen.note_revert(draft)
     await old_undos.note_revert(draft, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
