@@ -51,6 +51,10 @@ class RowCells(NamedTuple):
     async def names(self, stored: I64) -> pa.Array:
         return (await row_revisions.names_at(self.engine.segments, stored))[0]
 
+    async def segments(self, version: Version, at: I64) -> I64:
+        """Those of any branch that may have something for them, up to the version's last."""
+        return lookup.met(await lookup.probe_past(self.engine, version, self.claims.take(at)))
+
     async def steps(self, one: Version, other: Version, at: I64) -> AsyncIterator[Steps]:
         ours = await self._read(one, at)
         yield Steps(at, ours, ours if other is one else await self._read(other, at))
@@ -91,6 +95,9 @@ class ValueCells(NamedTuple):
 
     async def names(self, stored: I64) -> pa.Array:
         return await value_revisions.names_at(self.engine.segments, self.key, stored)
+
+    async def segments(self, version: Version, at: I64) -> I64:
+        return await lookup.segments_of_values(self.engine, version, self.producer, self.rows[at])
 
     async def steps(self, one: Version, other: Version, at: I64) -> AsyncIterator[Steps]:
         engine, key = self.engine, self.key

@@ -80,6 +80,11 @@ class Commits:
             raise NotFound(f"there is no commit {commit_id}")
         return commits[position]
 
+    def at_hand(self, commit_id: Pointer) -> StoredCommit | None:
+        """The commit, if that takes no read."""
+        name, position = pack.split(commit_id)
+        return cached.commits[position] if (cached := self._packs.get(name)) else None
+
     async def describe(self, commit_id: Pointer) -> Commit:
         commit = await self.get(commit_id)
         return _describe(commit_id, commit.parents, commit)

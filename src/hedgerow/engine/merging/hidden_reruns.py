@@ -25,14 +25,14 @@ from hedgerow.format.claims import (
     joined,
 )
 from hedgerow.format.segment import MAX_ROWS
-from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS
 
 
 async def check(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
     """Do this once all rows and values are joined. It joins only cells that conflict, or that `prefer` settles."""
     numbers, ours, _ = difference.take(difference.theirs & SEEN == 0)
     # A value may also be held, and overlaid by a revision that the target has.
-    is_hidden = (ours & (LIVE | MASKED) != LIVE) | (ours & (CONTESTED | ROWS) == CONTESTED)
+    is_hidden = (ours & (LIVE | MASKED) != LIVE) | ((ours & SHADOWS != 0) & (ours & ROWS == 0))
     hidden, offered = numbers[is_hidden & (ours & SEEN != 0)], numbers[ours & LIVE != 0]
     if not (len(hidden) and await _may_have_removed(draft, source, len(hidden))):
         return

@@ -60,6 +60,18 @@ class _Search:
     policy: Policy
     reverts: list[Revert]
 
+    def __post_init__(self) -> None:
+        merged = (undone.after for revert in self.reverts for undone in revert.undone)
+        self._latest = max(self.draft.target, *merged, self.source, key=lambda version: version.manifest.last)
+        self._writers = {number: index for index, each in enumerate(self.reverts) for number in each.written}
+        """By a segment's number, the index of the revert that wrote it."""
+        self._bringers: dict[int, list[tuple[int, int]]] = {}
+        """Likewise for the merges that brought it as an overlay: their reverts, and their places in `undone`."""
+        for index, revert in enumerate(self.reverts):
+            for place, undone in enumerate(revert.undone):
+                for number in undone.overlays:
+                    self._bringers.setdefault(number, []).append((index, place))
+
     async def count(self) -> list[str]:
         """Returns the op ids of the reverts that keep anything out."""
         draft, op_ids = self.draft, set()
@@ -91,16 +103,21 @@ class _Search:
     async def _kept_out(self, cells: Cells, at: I64) -> AsyncIterator[tuple[Revert, I64]]:
         target, source = self.draft.target, self.source
         removed = await ask_times(cells, partial(timings.keeping_out, self.policy), target, source, at)
-        may_be_undone = any(each.overlays for revert in self.reverts for each in revert.undone)
-        lacked = await ask(cells, questions.has_undone, target, source, at if may_be_undone else at[:0])
-        for revert in self.reverts:
-            parts = [removed[time] for time in removed.keys() & revert.written.keys()]
-            parts += [
-                await self._undone_by(revert, each, cells, lacked) for each in revert.undone if each.overlays
-            ]
-            if len(found := joined(parts)):
+        lacked = await ask(cells, questions.has_undone, target, source, at if self._bringers else at[:0])
+        parts: dict[int, list[I64]] = {}
+        for time, which in removed.items():
+            if time in self._writers:
+                parts.setdefault(self._writers[time], []).append(which)
+        met = (await cells.segments(self._latest, lacked)).tolist() if len(lacked) else []
+        for index, place in sorted({each for number in met for each in self._bringers.get(number, ())}):
+            revert = self.reverts[index]
+            parts.setdefault(index, []).append(
+                await self._undone_by(revert, revert.undone[place], cells, lacked)
+            )
+        for index in sorted(parts):
+            if len(found := joined(parts[index])):
                 await self.draft.watch(distinct(await cells.revisions(target, found) >> POSITION_BITS))
-                yield revert, found
+                yield self.reverts[index], found
 
     async def _undone_by(self, revert: Revert, undone: Undone, cells: Cells, at: I64) -> I64:
         """Those that would have come but for that merge, if it stays reverted and nobody has written them since."""

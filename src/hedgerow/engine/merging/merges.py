@@ -102,6 +102,8 @@ class Merge:
         await lookup.refuse_lost(attempt.engine, source_id, ref.head)
         head = await commits.get(source_id)
         is_usual = not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1
+        if head.plan and (known := commits.at_hand(ref.head)):  # Any removal since has made that plan stale.
+            is_usual &= known.manifest.removals <= head.plan.premises.removals
         if head.plan and is_usual and await self._is_allowed(attempt, head, head.plan):
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
             change = head.plan.change

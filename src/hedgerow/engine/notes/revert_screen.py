@@ -38,8 +38,8 @@ from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import AGAIN_PRODUCER, Segment, addresses_of
 from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, SEEN
 
-_CELLS_A_REVERT = 2000
-"""Looking up this many of a source's cells takes about as long as looking at one revert."""
+_SEGMENTS_A_REVERT, _CELLS_A_REVERT = 4, 2000
+"""Looking up this many of a source's segments, or of its cells, takes about as long as looking at one revert."""
 _Group: TypeAlias = tuple[Cells, I64]
 
 
@@ -191,7 +191,7 @@ async def concerning(
         if not await has_more(1):
             return None
         own = await source.beyond(await _fork_point(engine, draft.source_id, fork_depth))
-        if not await has_more(len(own.numbers) // 4):
+        if not await has_more(len(own.numbers) // _SEGMENTS_A_REVERT):
             return None
         entries = await engine.log.get(own.numbers.tolist())
         if not await has_more(sum(each.size for each in entries.values()) // _CELLS_A_REVERT):
