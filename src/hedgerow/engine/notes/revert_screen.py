@@ -67,8 +67,8 @@ async def note_revert(draft: Draft) -> None:
 
 
 async def note_merge(draft: Draft) -> None:
-    """For the reverts that the draft takes over from its source."""
-    for op_id in draft.notes.reverts:
+    """For the reverts that the draft takes over from its source. A dry run has no op id."""
+    for op_id in draft.notes.reverts if draft.attempt.intent.op_id else ():
         arrival = None
         if revert := await known_reverts.read(draft.attempt, op_id):
             before = await draft.engine.commits.version(revert.commit.parents[0])
