@@ -161,7 +161,7 @@ class Merge:
         await _Planner(draft, source, self._policy, self._parts, self._read).plan(difference)
         if not (draft.conflicts.total or draft.clashes):
             await left_out.count(draft, source_id, source, self._policy, reverts)
-            await revert_screen.note_merge(draft)
+            await revert_screen.note_merge(draft, source)
         return draft
 
     async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:

@@ -16,6 +16,7 @@ Each answer may be a needless yes, which only costs time.
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import aclosing
 from functools import partial
+from itertools import compress
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -23,7 +24,7 @@ import numpy as np
 from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import keys
-from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask, ask_times
+from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import descent, lineage
@@ -40,6 +41,8 @@ from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, SEEN
 
 _SEGMENTS_A_REVERT, _CELLS_A_REVERT = 4, 2000
 """Looking up this many of a source's segments, or of its cells, takes about as long as looking at one revert."""
+_ANY_SOURCE = -1
+"""The reach of a revert about which too little is known. It concerns a source with no fork point too."""
 _Group: TypeAlias = tuple[Cells, I64]
 
 
@@ -61,12 +64,11 @@ async def note_revert(draft: Draft) -> None:
         undone = [
             await known_reverts.undone(engine, entry, merge) for entry, merge in merges.items() if merge
         ]
-        await _note(
-            draft, op_id, _Arrival(entries, undone, draft.written, draft.target, await draft.so_far())
-        )
+        arrival = _Arrival(entries, undone, draft.written, draft.target, await draft.so_far())
+        await _note(draft, op_id, arrival, draft.target)
 
 
-async def note_merge(draft: Draft) -> None:
+async def note_merge(draft: Draft, source: Version) -> None:
     """For the reverts that the draft takes over from its source. A dry run has no op id."""
     for op_id in draft.notes.reverts if draft.attempt.intent.op_id else ():
         arrival = None
@@ -74,10 +76,10 @@ async def note_merge(draft: Draft) -> None:
             before = await draft.engine.commits.version(revert.commit.parents[0])
             entries = await reverted.entries_of(revert.version, op_id)
             arrival = _Arrival(entries, revert.undone, revert.written, before, revert.version)
-        await _note(draft, op_id, arrival)
+        await _note(draft, op_id, arrival, source)
 
 
-async def _note(draft: Draft, op_id: str, revert: _Arrival | None) -> None:
+async def _note(draft: Draft, op_id: str, revert: _Arrival | None, source: Version) -> None:
     """No other revert can come between this and the landing, since each counts among the manifest's removals."""
     engine, notes, head = draft.engine, draft.target.notes, draft.attempt.branch(draft.branch)[0].head
     if not await notes.has(WITNESSES, SCREENED_SINCE):
@@ -85,8 +87,9 @@ async def _note(draft: Draft, op_id: str, revert: _Arrival | None) -> None:
         draft.notes.witnesses[SCREENED_SINCE] = (await engine.commits.get(head)).depth + 1 if has_any else 0
     witnesses = [await reverted.witness_of_work(engine, each) for each in revert.entries] if revert else []
     draft.notes.witnesses.update(dict.fromkeys(map(str, witnesses), 0))
-    if not (revert and all(witnesses) and 0 < len(revert.undone) == len(revert.entries)):
-        draft.notes.reach[op_id] = 0
+    are_seen = (await draft.target.states(witnesses) | await source.states(witnesses)) & SEEN
+    if not (revert and are_seen.all() and 0 < len(revert.undone) == len(revert.entries)):
+        draft.notes.reach[op_id] = _ANY_SOURCE
     elif depths := await _reaches(engine, head, revert, witnesses):
         draft.notes.reach[op_id] = min(depths)
 
@@ -96,27 +99,25 @@ async def _reaches(engine: Engine, head: Pointer, revert: _Arrival, witnesses: l
     merge = revert.undone[0].merge
     is_own = len(revert.undone) == 1 and await descent.follows(engine, await engine.commits.get(head), merge)
     removed = await _revised_by(engine, revert.written, revert.after)
-    asked = [(removed, questions.has_had_content, revert.before)]
-    for each in () if is_own else revert.undone:  # Its first parent knew all that earlier ones did.
-        asked.append(
-            (await _revised_by(engine, each.overlays, each.after), questions.has_new_puts, each.before)
-        )
+    asked = [(removed, questions.times_of_content, revert.before)]
+    # A merge can have undone only what its first parent did not know, which here knew all that earlier ones did.
+    for each in () if is_own else revert.undone:
+        overlaid = await _revised_by(engine, each.overlays, each.after)
+        asked.append((overlaid, questions.times_of_new_puts, each.before))
 
-    async def has_work(version: Version) -> bool:
-        if await _has_any(witnesses, version):
-            return True
+    async def work_had(version: Version) -> list[int]:
+        found = await _had(witnesses, version)
         for groups, question, other in asked:
             for cells, at in groups:
                 at = at[await cells.revisions(version, at) != 0]
-                if len(await ask(cells, question, version, other, at)):
-                    return True
-        return False
+                found += await ask_times(cells, question, version, other, at)
+        return found
 
     # A fork that follows the merge has the work by way of it.
-    found = [await _least_depth(engine, merge.parents[0] if is_own else head, has_work)]
+    found = [await _least_depth(engine, merge.parents[0] if is_own else head, work_had)]
     for each in revert.undone:
         if await _may_have_withdrawn(engine, each, removed):
-            found.append(await _least_depth(engine, head, partial(_has_any, each.revisions.tolist())))
+            found.append(await _least_depth(engine, head, partial(_had, each.revisions.tolist())))
     return [depth for depth in found if depth is not None]
 
 
@@ -150,22 +151,30 @@ async def _may_have_withdrawn(engine: Engine, undone: Undone, groups: list[_Grou
     return False
 
 
-async def _has_any(numbers: list[int], version: Version) -> bool:
-    return bool((await version.states(numbers) & (SEEN | LIVE)).any())
+async def _had(numbers: list[int], version: Version) -> list[int]:
+    return list(compress(numbers, (await version.states(numbers) & (SEEN | LIVE)).tolist()))
 
 
 async def _least_depth(
-    engine: Engine, start: Pointer, test: Callable[[Version], Awaitable[bool]]
+    engine: Engine, commit_id: Pointer, had: Callable[[Version], Awaitable[list[int]]]
 ) -> int | None:
-    """Of a commit and its first parents since the last subset. What one of them has had, the later ones have too."""
+    """That of the first of a commit's first parents, since the last subset, that has had something.
 
-    async def passes(commit_id: Pointer) -> bool:
-        return await test(await engine.commits.version(commit_id))
+    `had` names segments by which it came. The search goes back to where they did, and asks again just before that.
+    """
+    commits, depth = engine.commits, None
 
-    if not await passes(start):
-        return None
-    first = await ancestry.earliest(engine.commits, start, passes, passes_subsets=False)
-    return (await engine.commits.get(first)).depth
+    async def has_any(earlier: Pointer) -> bool:
+        return bool(await _had(numbers, await commits.version(earlier)))
+
+    while numbers := await had(await commits.version(commit_id)):
+        if not await has_any(commit_id):
+            return 0
+        first = await commits.get(await ancestry.earliest(commits, commit_id, has_any, passes_subsets=False))
+        if lineage.is_subset(first):
+            return first.depth
+        commit_id, depth = first.parents[0], first.depth
+    return depth
 
 
 async def concerning(
@@ -197,9 +206,9 @@ async def concerning(
         if not await has_more(sum(each.size for each in entries.values()) // _CELLS_A_REVERT):
             return None
     for number, ours in zip(own.numbers.tolist(), own.ours.tolist(), strict=True):
-        if await notes.has(WITNESSES, str(number)) or await _is_revised(
-            draft, source, number, entries[number], ours
-        ):
+        if await draft.target.state(number) and await notes.has(WITNESSES, str(number)):
+            return None
+        if await _is_revised(draft, source, number, entries[number], ours):
             return None
     reaching = notes.beyond(REACH, source.notes, lambda it: it.reach <= fork_depth < it.depth)
     return [op_id async for op_id, reach, _ in reaching if reach <= fork_depth]

@@ -27,12 +27,13 @@ def has_puts_of(one: Cell, other: Cell, _: Namer) -> bool:
     return all(any(are_equal(name, own) for own in one.puts) for name in other.puts)
 
 
-def has_new_puts(one: Cell, other: Cell, _: Namer) -> bool:
-    return not one.puts.keys() <= other.puts.keys()
+def times_of_new_puts(one: Cell, other: Cell, _: Namer) -> list[int]:
+    return sorted(put.time for name, put in one.puts.items() if name not in other.puts)
 
 
-def has_had_content(one: Cell, other: Cell, _: Namer) -> bool:
-    return any(are_equal(put.content, other.content) for put in one.puts.values())
+def times_of_content(one: Cell, other: Cell, _: Namer) -> list[int]:
+    """Those of its puts, live or not, that have the other's content."""
+    return sorted(put.time for put in one.puts.values() if are_equal(put.content, other.content))
 
 
 def times_of_writes(one: Cell, _: Cell, __: Namer) -> list[int]:
