@@ -258,3 +258,23 @@ def test_the_reverts_that_a_merge_passes_over_would_change_nothing(tmp_path, mon
             with monkeypatch.context() as patch:
                 patch.setattr(revert_screen, "concerning", lambda *_: asyncio.sleep(0))
                 assert screened == undoers.tried(fork), fork
+
+
+def test_a_revert_on_another_trunk_concerns_a_fork_that_shows_what_its_merge_had_replaced(store):
+    store.create_branch("team", "main")
+    score(store.branch("main"), ["old0"], 1, replace=True)
+    store.create_branch("late", "main")
+    score(store.create_branch("fix", "main"), ["old0"], 2, replace=True)
+    store.revert(store.merge("fix", "team").id, "team")
+    store.merge("team", "main")
+    assert store.merge("late", "main").suppressed == 1
+
+
+def test_and_a_revert_concerns_a_fork_that_has_its_merges_withdrawal_by_another_way(store):
+    store.create_branch("consent", "main").remove(["old0"])
+    store.create_branch("job", "consent").import_rows({"id": ["new"]})
+    bad = store.merge("job", "main")
+    store.merge("consent", store.create_branch("late", "main").name)
+    store.revert(bad.id, "main")
+    with pytest.raises(hedgerow.Conflict, match="withdrawn on one side"):
+        store.merge("late", "main")

@@ -1,6 +1,5 @@
 """`Version`: the content of one commit. It says which positions of which segments are held, and the schema."""
 
-import asyncio
 from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
@@ -169,7 +168,7 @@ class Version:
         """The segments that are live here and not held just so by `other`, or that only this version has seen."""
 
         async def compare(index: int) -> I64:
-            ours, theirs = await asyncio.gather(self.leaf(index), other.leaf(index))
+            ours, theirs = await map_eagerly(lambda side: side.leaf(index), (self, other), 2)
             differs = (ours ^ theirs) & HELD != 0
             if (both_masked := ours & theirs & MASKED != 0).any():
                 differs[await self._masked_otherwise(other, index, both_masked)] = True

@@ -26,18 +26,18 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import keys
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.graph.version import Version
+from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history import descent, lineage
 from hedgerow.engine.notes import known_reverts, reverted
 from hedgerow.engine.notes.known_reverts import Undone
 from hedgerow.engine.reading import ancestry
 from hedgerow.engine.rules import questions
-from hedgerow.format.claims import I64, claimed_addresses
+from hedgerow.format.claims import I64, Mask, claimed_addresses
 from hedgerow.format.notes import REACH, REVERTS, SCREENED_SINCE, WITNESSES
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import AGAIN_PRODUCER, Segment, addresses_of
-from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, SEEN
+from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN
 
 _SEGMENTS_A_REVERT, _CELLS_A_REVERT = 4, 2000
 """Looking up this many of a source's segments, or of its cells, takes about as long as looking at one revert."""
@@ -178,7 +178,7 @@ async def _least_depth(
 
 
 async def concerning(
-    draft: Draft, source: Version, fork_depth: int, shared_depth: int
+    draft: Draft, source: Version, difference: Difference, fork_depth: int, shared_depth: int
 ) -> Collection[str] | None:
     """The op ids of those that may concern the draft's source, or None if it is for the merge to look at all.
 
@@ -205,10 +205,16 @@ async def concerning(
         entries = await engine.log.get(own.numbers.tolist())
         if not await has_more(sum(each.size for each in entries.values()) // _CELLS_A_REVERT):
             return None
-    for number, ours in zip(own.numbers.tolist(), own.ours.tolist(), strict=True):
-        if await draft.target.state(number) and await notes.has(WITNESSES, str(number)):
-            return None
-        if await _is_revised(draft, source, number, entries[number], ours):
+    states = await draft.target.states(own.numbers)
+    if any([await notes.has(WITNESSES, str(number)) for number in own.numbers[states != 0].tolist()]):
+        return None
+    # The target may keep a row's values at another address, where the states of their segments show no rival.
+    rows_stay = not (
+        _may_have_rivals(difference.ours, difference.theirs) & (difference.ours & ROWS != 0)
+    ).any()
+    is_asked = _may_have_rivals(own.ours, states) | (not rows_stay) | (own.ours & LIVE == 0)
+    for number in own.numbers[is_asked].tolist():
+        if await _is_revised(draft, source, entries[number]):
             return None
     reaching = notes.beyond(REACH, source.notes, lambda it: it.reach <= fork_depth < it.depth)
     return [op_id async for op_id, reach, _ in reaching if reach <= fork_depth]
@@ -219,23 +225,24 @@ async def _fork_point(engine: Engine, head: Pointer, depth: int) -> Version:
     return await engine.commits.version(await lineage.at_depth(engine, head, max(depth, 0)))
 
 
-async def _is_revised(draft: Draft, source: Version, number: int, segment: Segment, state: int) -> bool:
+def _may_have_rivals(ours: I64, theirs: I64) -> Mask:
+    """For segments with these states in a source and its target."""
+    found: Mask = ((ours | theirs) & (CONTESTED | MASKED) != 0) | (theirs != 0) & (
+        (ours ^ theirs) & HELD != 0
+    )
+    return found
+
+
+async def _is_revised(draft: Draft, source: Version, segment: Segment) -> bool:
     """Whether the target has a revision of one of a segment's cells, other than a first one, that the source lacks."""
     engine, target = draft.engine, draft.target
-    theirs = await target.state(number)
-    has_rivals = (state | theirs) & (CONTESTED | MASKED) or (theirs and (state ^ theirs) & HELD)
-    if segment.claims_ids:
-        if not (has_rivals or segment.producer):
-            return False
-        cells = RowCells(engine, await engine.segments.claims(segment))
-        revisions = (await cells.look_up(target, np.arange(segment.size))).revisions
+    claims = await engine.segments.claims(segment)
+    if segment.claims_ids or not segment.producer:
+        revisions = (await RowCells(engine, claims).look_up(target, np.arange(segment.size))).revisions
         return not (await ancestry.knows(source, revisions[revisions != 0])).all()
-    if not (state & LIVE and segment.producer):
-        return False
-    rows = claimed_addresses(segment.producer, await engine.segments.claims(segment))
-    anchors = await row_revisions.translate(engine, rows, source, target)
-    if not has_rivals and (anchors == rows).all():
-        return False
+    anchors = await row_revisions.translate(
+        engine, claimed_addresses(segment.producer, claims), source, target
+    )
     found = await lookup.find_values(
         engine, target, segment.producer, segment.keys, anchors, with_removals=True
     )
