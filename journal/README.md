@@ -156,6 +156,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [checksums-in-a-folders-refs](checksums-in-a-folders-refs.md) | Rows have checksums, and the trees and the WAL are checked. | Stands |
 | [lent-room](lent-room.md) | On a full disk, SQLite is lent files that have their blocks. | Stands |
 | [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Stands |
+| [screening-reverts](screening-reverts.md) | A revert notes which forks it can concern, and other merges pass over it. | Stands |
 | [a-copied-removal-asks-the-index](a-copied-removal-asks-the-index.md) | A copied removal conflicts with every write that the copy lacks. | Stands |
 | [what-a-late-copy-cannot-settle](what-a-late-copy-cannot-settle.md) | An older value that is copied second stays a conflict. | Stands |
 | [no-deposits](no-deposits.md) | A result is committed before the next batch. | Stands |

@@ -31,10 +31,6 @@ A screen is worth it only if the source lacks more reverts than it has segments,
 - That a flag would do in the place of a depth. If one value is corrected and reverted again and again, each revert removes what the trunk has had before, so all are flagged.
 - That the depth could be found by asking each commit's cells. With 40 such reverts the test took 167 s. The search now goes by the states of the segments that the cell names, and took 6 s.
 
-## Figures
-
-FIGURES
-
 ## What still pays for each revert
 
 - A source whose own cells the target has corrected, detached or reverted, or one of whose merges was reverted.

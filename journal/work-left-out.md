@@ -20,7 +20,7 @@ The keys that the source shows for such a row count with it. A merge that finds 
 **Which reverts.** Every merge now carries a list of them. It refuses nothing, which is what went wrong when entries were first carried. Format 3 has no such list, so there they are found among the segments that only the target has.
 That alone would have served for new stores too, but a subset can bring a revert's removal without its segment.
 
-**Cost.** Nothing for the kept plan of one write, or a source that has the target's reverts. Any other compares segment states for each revert that it lacks, and reads only the cells that
+**Cost.** Nothing for the kept plan of one write, or a source that has the target's reverts. Any other compares segment states for each revert that it lacks and that [can concern it](screening-reverts.md), and reads only the cells that
 [those leave in reach](bugs/every_small_merge_pays_for_earlier_reverts.md). In a store of format 3, such a merge also goes through the old contested segments that the source lacks, reading each once for each process.
 
 **Checks.** The witness of `tests/laws/` holds every merge to this, from observed states alone. `test_reverted_work.py` drives it with forks of jobs, subsets and reverts on two trunks.
