@@ -65,6 +65,13 @@ def test_lines_are_known_by_the_clips_that_they_name(lab, folder, words, packed)
     assert not lab.report.left_out
 
 
+def test_lines_whose_clips_lie_outside_what_is_named_ask_for_their_folder(lab):
+    files = {"text/0.txt": "ab-1 seven grey herons\n", "audio/0.tar.gz": tar(("ab-1.wav", wav()))}
+    with pytest.raises(InvalidInput, match=r"a clip's name and its words.*--audio-root"):
+        lab.load(files, "text/0.txt")
+    assert lab.load({}, "text/0.txt", audio_root=lab.folder / "audio")["ab-1"]["payload"] == wav()
+
+
 def test_a_clips_own_transcript_is_no_list_though_it_starts_with_a_clips_name(lab):
     files = {"wav/1.wav": wav(1), "wav/2.wav": wav(2), "text/1.txt": "2 by four", "text/2.txt": "1 of them"}
     assert {id: row["text"] for id, row in lab.load(files).items()} == {

@@ -149,7 +149,7 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
 @_table_options
 @click.option("--producer", required=True, help="What computed the keys, such as pitch-v1.")
 @click.option(
-    "--format", type=click.Choice(["csv", "tsv", "jsonl", "parquet"]), help="Default: from the file."
+    "--format", type=click.Choice(["csv", "tsv", "jsonl", "parquet", "arrow"]), help="Default: from the file."
 )
 @click.option("--replace", is_flag=True, help="Supersede values that differ, instead of refusing.")
 @store_option
@@ -157,7 +157,7 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
 def attach(
     store: Store, path: tuple[str, ...], into: str, producer: str, as_json: bool, **options: Any
 ) -> None:
-    """Attach the columns of a CSV, JSON Lines or Parquet file to samples, as keys."""
+    """Attach the columns of a CSV, JSON Lines, Parquet or Arrow file to samples, as keys."""
 
     def summary(report: Report) -> str:
         keys = ", ".join(f"{producer}/{name} ({kind})" for name, kind in report.columns.items())

@@ -142,8 +142,11 @@ def require_header(columns: Columns, path: Path, reading: Reading) -> None:
     try:
         require_columns(columns, path, reading)
     except NotManifest as error:
+        may_be_words = not reading.keys and " " in next(iter(columns), "").strip()
         raise NotManifest(
             f"{error}. The header must be the first line; if there is none, use --header"
+            + ". If each line is a clip's name and its words, say where the clips are with --audio-root"
+            * may_be_words
         ) from None
 
 
