@@ -317,6 +317,42 @@ def test_supervisions_that_are_json_text_are_a_repeat(corpus, side):
         corpus.export(words="supervisions")
 
 
+BY_A_PROGRAM = {"id": ["a"], "recording_id": ["r"], "custom": ['{"raw": "Zelda"}']}
+
+
+@pytest.mark.parametrize("others", [{}, {"speaker": ["anon"]}])
+def test_words_that_left_the_schema_have_changed(corpus, others):
+    main = corpus.store.create_branch("main")
+    corpus.store.revert(main.import_rows(BY_A_PROGRAM | others | {"text": ["Zelda"]}).id, "main")
+    main.import_rows(BY_A_PROGRAM | others)
+    corpus.refuses_export(), corpus.refuses_copy()
+    assert "zelda" not in corpus.export(words="columns")
+
+
+@pytest.mark.parametrize("name", ["speaker", "supervisions"])
+@pytest.mark.parametrize(
+    "cells",
+    [
+        pa.array(["Zelda", "X"]),
+        pa.array([b"Zelda", b"X"]),
+        pa.array([["Zelda"], ["X"]]),
+        pa.array([[7], [8]]),
+        pa.array([{"text": "Zelda"}, {"text": "X"}]),
+        pa.array([[{"words": "Zelda"}], [{"words": "X"}]]),
+        pa.array(['"Zelda"', '"X"'], pa.json_()),
+        pa.array([3_000_000, 3_000_001], pa.date32()),
+    ],
+    ids=lambda cells: str(cells.type),
+)
+def test_words_of_any_type_can_change(corpus, name, cells):
+    main = corpus.store.create_branch("main")
+    main.import_rows(pa.table(BY_A_PROGRAM | {name: cells[:1]}))
+    corpus.set(split="dev")
+    corpus.copy()
+    main.import_rows(pa.table({"id": ["a"], name: cells[1:]}), replace=True)
+    corpus.refuses_export(), corpus.refuses_copy()
+
+
 def test_an_export_names_the_keys_that_were_computed_from_replaced_words(corpus):
     def upper(rows):
         return {"id": rows["id"], "upper": [text.upper() for text in rows["text"].to_pylist()]}

@@ -16,6 +16,7 @@ from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import knows
 from hedgerow.errors import NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
+from hedgerow.values import as_objects
 
 _MESSAGE_CHARACTERS = 3600  # all of a copy's
 
@@ -36,9 +37,9 @@ async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: 
         for name, column in found.items():
             if name in texts and column.type in (pa.string(), pa.large_string()):
                 texts[name][group] = column.to_numpy(zero_copy_only=False)
-            elif name in texts and _goes_as_json(column.type):
+            elif name in texts:
                 texts[name][group] = [
-                    None if cell is None else json.dumps(cell, default=str) for cell in column.to_pylist()
+                    None if cell is None else json.dumps(cell, default=str) for cell in as_objects(column)
                 ]
     messages = [
         each.message[:_MESSAGE_CHARACTERS] if isinstance(each, Commit) else None
@@ -46,12 +47,6 @@ async def of(engine: Engine, versions: Sequence[Version], ids: pa.Array, names: 
     ]
     columns = [pa.array(each, pa.string()) for each in (messages, *texts.values())]
     return pa.table([await lookup.ids_at(engine, rows), *columns], ["id", "message", *texts])
-
-
-def _goes_as_json(kind: pa.DataType) -> bool:
-    if pa.types.is_list(kind):
-        return bool(pa.types.is_struct(kind.value_type) or kind.value_type == pa.string())
-    return bool(pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_boolean(kind))
 
 
 async def _rows_among(engine: Engine, stored: I64) -> I64:
