@@ -2,12 +2,14 @@
 
 import json
 import pickle
+from unittest.mock import patch
 
 import pytest
 from click.testing import CliRunner
 
 import hedgerow
 from hedgerow.cli import main as command
+from hedgerow.client.session import Session
 
 
 class Stores:
@@ -201,7 +203,8 @@ def test_a_first_copy_is_refused_for_every_cause_before_it_sends_a_row(stores):
     other.import_rows({"id": ["b"], "lang": ["welsh"], "text": ["new"]}, replace=True)
     other.remove(["a"])
     stores.lab.pin("other", "all")
-    before = stores.laptop.refs()
-    with pytest.raises(hedgerow.LeftBehind, match=r"words of 'b'.*stale values.*withdrawal of 'a'"):
+    with (
+        patch.object(Session, "operate", pytest.fail),  # Even a branch would raise an older store's format.
+        pytest.raises(hedgerow.LeftBehind, match=r"words of 'b'.*stale values.*withdrawal of 'a'"),
+    ):
         stores.lab.copy("all", stores.laptop, progress=pytest.fail)
-    assert stores.laptop.refs() == before

@@ -60,28 +60,29 @@ class _Other(NamedTuple):
     twin: Snapshot | None
 
 
-def unsent(pin: Snapshot, copied: Snapshot) -> Ids:
-    return withdrawn(pin, removed(pin) - removed(copied))
+def unsent(pin: Snapshot, copied: Snapshot | None) -> Ids:
+    return withdrawn(pin, removed(pin) - (removed(copied) if copied else NONE))
 
 
 def find(
     pin: Snapshot,
-    copied: Snapshot,
+    target: Store,
+    copied: Snapshot | None,
     pins: tuple[Collection[RefInfo], Collection[RefInfo]],
     twins: list[Twin],
 ) -> Undos | None:
-    """`pins` are those of each store."""
+    """`pins` are those of each store. A first copy carries no undo, so it need not exist yet."""
     ours = {twin.theirs: Snapshot(pin.session, twin.ours) for twin in twins}
     # A copy that came from a third store may hold what any of the receiver's own pins gave away.
     is_relayed = bool({ref.head for ref in pins[0] if noted(ref)} - {twin.ours for twin in twins})
     others = [
-        _Other(ref.name, Snapshot(copied.session, ref.head), ours.get(ref.head))
+        _Other(ref.name, Snapshot(target.session, ref.head), ours.get(ref.head))
         for ref in pins[1]
         if ref.head in ours or noted(ref) or is_relayed
     ]
     found, shown_by = dict[str, Ids](), ""
     for other, column, ids in chain(
-        _detaches(pin, copied, others), _withdrawals(unsent(pin, copied), others)
+        _detaches(pin, target, copied, others), _withdrawals(unsent(pin, copied), others)
     ):
         if ids:
             found[column], shown_by = found.get(column, NONE) | ids, other
@@ -97,18 +98,20 @@ def _withdrawals(lacking: Ids, others: list[_Other]) -> Iterator[tuple[str, str,
         last = last if twin else theirs
 
 
-def _detaches(pin: Snapshot, copied: Snapshot, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
+def _detaches(
+    pin: Snapshot, target: Store, copied: Snapshot | None, others: list[_Other]
+) -> Iterator[tuple[str, str, Ids]]:
     """The values of the pin's rows that a merge of the pin would take from another, and one of its copy would not."""
 
     @cache
     def emptied(column: str) -> Ids:
         return revised(pin, Ids.of(pin.missing(*producer_and_key(column))), column)
 
-    built_on = Past(target := Store(copied.session), copied.id, past_subsets=False)
+    built_on = Past(target, copied.id, past_subsets=False) if copied else None
     for name, theirs, twin in others:
-        for column in () if built_on.has(commit_at(target, theirs.id)) else theirs.keys():
+        for column in () if built_on and built_on.has(commit_at(target, theirs.id)) else theirs.keys():
             ids = _taken(pin, twin or theirs, with_one_payload(pin, twin or theirs, emptied(column)), column)
-            yield name, column, ids - _taken(copied, theirs, ids, column)
+            yield name, column, (ids - _taken(copied, theirs, ids, column)) if copied else ids
 
 
 def _taken(new: Snapshot, old: Snapshot, ids: Ids, column: str) -> Ids:
