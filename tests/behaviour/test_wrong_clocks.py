@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime, timedelta
 from itertools import chain, repeat
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -9,6 +10,7 @@ from lab import table
 
 import hedgerow
 from hedgerow import InvalidInput
+from hedgerow.client.reading import history
 from hedgerow.engine import core
 
 START, YEAR, MINUTE = datetime(2030, 1, 1, tzinfo=UTC), timedelta(days=365), timedelta(minutes=1)
@@ -151,6 +153,16 @@ def test_the_next_log_lists_what_lands_after_a_log(store, clock, ahead, writer_a
     )  # The `time` of a client of 0.8.0.
 
 
+@pytest.mark.parametrize("order", [(YEAR, MINUTE), (MINUTE, YEAR)])
+def test_a_fast_poller_hides_no_slow_writer_from_a_right_one(store, clock, order):
+    for ahead in order:
+        clock.time = START + ahead
+        log_since(store, clock)
+    commit = write(store, clock, START - YEAR, "slow")
+    clock.time = START + 2 * MINUTE
+    assert list(store.log("main", since=START + MINUTE)) == [commit]
+
+
 @pytest.mark.parametrize("has_written", [False, True])
 @pytest.mark.parametrize("ahead", [20 * MINUTE, YEAR])
 def test_a_time_in_the_span_that_a_fast_reader_skipped_is_refused(store, clock, ahead, has_written):
@@ -168,6 +180,40 @@ def test_a_time_in_the_span_that_a_fast_reader_skipped_is_refused(store, clock, 
                 list(store.log("main", until=START + 3 * MINUTE, **options))
         assert store.snapshot("main", at=commit.stamp).id == commit.id
     assert store.snapshot("main", at=START + MINUTE).id == first
+
+
+@pytest.fixture
+def client_ahead(monkeypatch):
+    """Sets the client's clock alone forward, as on another host than a cluster's. Returns how to read it."""
+
+    def set_forward(ahead):
+        def now(zone=UTC):
+            return datetime.now(zone) + ahead
+
+        clock = Mock(wraps=datetime, now=now, min=datetime.min)
+        monkeypatch.setattr(history, "datetime", clock)
+        monkeypatch.setattr(history, "instant", lambda _, given: given)
+        return now
+
+    return set_forward
+
+
+def test_a_poller_whose_clock_is_a_little_ahead_of_the_stores_misses_nothing(address, n, client_ahead):
+    store, now = hedgerow.connect(*address), client_ahead(timedelta(seconds=0.5))
+    main, polled = store.create_branch(n.main), now()
+    assert not list(store.log(n.main, since=polled))
+    commit = main.import_rows(table(["after"]))
+    assert list(store.log(n.main, since=polled)) == [commit]
+
+
+def test_one_that_is_far_ahead_is_refused_and_seals_nothing(address, n, client_ahead):
+    store, before = hedgerow.connect(*address), datetime.now(UTC)
+    main, now = store.create_branch(n.main), client_ahead(YEAR)
+    with pytest.raises(InvalidInput, match=r"this host's is ahead.*`until`"):
+        store.log(n.main, since=before)
+    commit = main.import_rows(table(["after"]))
+    assert commit.stamp < now() - YEAR / 2
+    assert next(store.log(n.main, since=before, until=commit.stamp)) == commit
 
 
 def test_a_client_whose_clock_is_a_little_ahead_waits_for_its_time(store, clock, monkeypatch):

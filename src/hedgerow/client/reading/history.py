@@ -43,9 +43,9 @@ def log(
     last = _END if until is None else instant("until", until)
     limit = sys.maxsize if limit is None else min(limit, sys.maxsize)
     commits: Iterable[Commit]
-    head, has_passed = None, last <= datetime.now(UTC)
+    head, has_passed = None, last <= (now := datetime.now(UTC))
     if since or until:  # From now on, nothing lands with a stamp that this covers and that has passed.
-        head = session.call(FindCommit(ref, last if has_passed else _END))
+        head = session.call(FindCommit(ref, last) if has_passed else FindCommit(ref, _END, now))
     if sample_id is not None:
         commits = session.call(ListSampleCommits(ref, sample_id, merged))
     elif until is None:

@@ -27,11 +27,14 @@ _SOON = timedelta(seconds=30)
 """A client whose clock is ahead by less tries again until its time has come."""
 
 
-async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
-    """The head, once all that may yet land on it must be later than `time`. The last time of all means now."""
+async def sealed_head(engine: Engine, name: str, time: datetime, callers_now: datetime | None) -> Pointer:
+    """The head, once all that may yet land on it must be later than `time`.
+
+    The last time of all means now, by both the store's clock and the caller's.
+    """
     limits.check_ref_name(name)
     now, outlasted = await engine.now(), None
-    time = now if time == _NOW else time
+    time = max(now, callers_now or now) if time == _NOW else time
     while True:
         fence, entries, (posted,), _ = await directory.read(engine, [name], [RESERVED + name])
         if (ref := ref_in(entry := entries[name])) is None:
@@ -43,7 +46,8 @@ async def sealed_head(engine: Engine, name: str, time: datetime) -> Pointer:
             return ref.head
         if time - now > CLOCKS_AGREE:
             refusal = InvalidInput if time - now > _SOON else Unavailable
-            raise refusal(f"{time} has yet to come: the store's clock reads {now}")
+            remedy = ", and this host's is ahead. Set it, or give an earlier `until`" if callers_now else ""
+            raise refusal(f"{time} has yet to come: the store's clock reads {now}{remedy}")
         if time > now:  # It may have passed by the caller's clock.
             await asyncio.sleep((time - now).total_seconds())
             now = time

@@ -66,7 +66,7 @@ async def list_commits(engine: Engine, request: messages.ListCommits) -> message
 
 @handler
 async def find_commit(engine: Engine, request: messages.FindCommit) -> str | None:
-    head = await sealing.sealed_head(engine, request.ref, request.at)
+    head = await sealing.sealed_head(engine, request.ref, request.at, request.now)
     return await search.commit_as_of(engine, head, request.at)
 
 
