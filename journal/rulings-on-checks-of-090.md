@@ -1,0 +1,43 @@
+# The changed checks of 0.9.0, and an attempt to break three rules
+
+A model that wrote none of it read each changed promise and fault test against 0.8.0's. It then tried to break the rules for [a cut's words](doubtful-cuts.md), [copies](a-copy-refuses-what-it-cannot-carry.md) and [time](one-seal.md).
+
+## Are the checks as strict?
+
+| file | change | verdict |
+| --- | --- | --- |
+| `promises.md` | Three exceptions to promises 1, 4 and 9. | Weaker, but only in the three cases that no system can tell from a fault. Founders that serve an old store break 4 and 9 as well as 1, so naming all three is honest. |
+| `invariants.md`, `audit/`, `tests/{faults,laws,model}` | None. | As strict. |
+| `faults/mix_ups.py` | Empty nodes also lose the new `founded`. | As strict. Otherwise that file would refuse first, and hide the guard under test. |
+| `test_changing_voters.py` | An expected failure now tests what does hold. | Stricter than a failure. It checks the later voters' history throughout, and that the stale leader stops. It cannot check the founders'. |
+| `test_late_stamps.py`, `test_coded_objects.py`, `test_handing_over_runs.py` | More assertions and cases. | Stricter. |
+| `test_wrong_clocks.py` | Two answers are now refusals, the disk's clock has gone, and two expected failures pass. | Changed as the rule demands. One input was lost: a fast poller and a right one, and then a slow writer. It is restored, in both orders. |
+
+## What broke
+
+| find | cause | remedy |
+| --- | --- | --- |
+| A poller missed commits on a cluster if its clock was ahead, by however little. | The seal went by the store's clock, and the next `since` by the poller's. | The seal is the later of the two. As for `at`, the call waits up to 30 s for that time, and is refused beyond. |
+| Replaced words left in `custom` if they had been bytes, a struct or JSON, or their column had left the schema. | A row's past gave only some types, and was compared only in today's columns. | Every type and all four columns are compared. |
+| So they did after an edit of `supervisions` that are no list of Lhotse's. | Only Lhotse's fields were compared. | Any change of such a column is an edit. |
+| A refused first copy shut 0.8.0 out of the receiver. | It made an empty branch, which raised the format. | It writes nothing. |
+
+Two other remedies for the poller were rejected. Sealing at once by the client's clock would let any reader have `at` refused on a cluster for a year. Moving `since` back by the difference would give other callers commits that they did not ask for.
+
+## What held
+
+Seeded random histories, on folders:
+
+| histories | oracle | faults |
+| --- | --- | --- |
+| 997, with clocks up to a year off either way: 22,006 answers about a time | A time has one answer, a poller sees every commit, and a commit has its writer's date. | 0 |
+| 405, in three stores, with corrections, reverts, merges, subsets and relays: 3,609 exports and 169 copies without `--as-stored` | A row that leaves has one version of its words. | 0 |
+| 262, with equal reruns, subsets and copied removals | A plain merge takes no cell of which the remover lacked a write. | 0 |
+
+Stores and copies that 0.8.0 wrote leaked nothing, nor did exports that were imported again and corrected. Each command and line of code in 0.8.0's examples is still in the manual.
+
+## Left as it is
+
+- A branch with neither `recording_id` nor `supervisions`, as after `--type recording_id=skip`, is not Lhotse's. Its `custom` and `alignment` go as other columns do.
+- Under a stamp over 30 days ahead, recorded clocks still answer `at`, where the rule alone would refuse. No such answer changed.
+- `--as-stored` for doubtful cuts also lets a later copy leave an undo behind. The command prints that, but a program must read the pin's message.
