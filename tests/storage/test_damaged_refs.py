@@ -13,6 +13,7 @@ from hedgerow.collect.routine import Collector
 from hedgerow.folder.opening import open_folder
 from hedgerow.storage import mounts
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
+from hedgerow.storage.refs import Entry, satisfies
 
 KEYS = [f"ref/{number:03}" for number in range(300)]
 CLIP = {"id": ["a"], "payload": [bytes(range(256)) * 40]}
@@ -79,6 +80,85 @@ def test_a_read_is_right_or_refused(tmp_path, monkeypatch, name, is_local, seed=
     assert refusals or name.endswith("shm")
 
 
+async def use(refs, model, clock, chance):
+    """Read and write at random, and compare each answer with the model's."""
+    for _ in range(40):
+        keys = chance.sample(KEYS, 12)
+        start, end = sorted(keys[:2])
+        limit, kind = chance.choice([1, 5, 1000]), chance.choice(["get", "scan", "commit", "commit"])
+        if kind == "get":
+            assert await refs.get(*keys) == [model.get(key) for key in keys]
+        elif kind == "scan":
+            right = [(key, model[key]) for key in KEYS if key in model and start <= key < end]
+            assert await refs.scan(start, end, limit) == right[:limit]
+        else:
+            guards = {key: chance.choice([*model.get(key, [0])] * 15 + [0]) for key in keys[:8]}
+            changes = {key: chance.randbytes(chance.choice([0, 40, 5000])) or None for key in keys[5:]}
+            holds = all(satisfies(model.get(key), guard) for key, guard in guards.items())
+            assert await refs.commit(guards, changes) == ((clock := clock + 1) if holds else None)
+            for key, value in changes.items() if holds else ():
+                model.pop(key, None)
+                model.update({key: Entry(value, clock)} if value else {})
+    assert await refs.get(*KEYS) == [model.get(key) for key in KEYS]
+    assert await refs.scan("", "~", 1000) == sorted(model.items())
+
+
+def outcome_under_an_open_process(good, folder, harm, seed):
+    """The harm comes after the check at opening, and after another writer's commit has emptied the caches."""
+
+    async def run():
+        await refs.verify()
+        model = dict(await refs.scan("", "~", 1000))
+        clock = await other.commit({}, {})
+        harm(folder)
+        await use(refs, model, clock, random.Random(seed))
+
+    shutil.copytree(good, folder)
+    refs, other = SqliteRefs(folder / "refs.sqlite"), SqliteRefs(folder / "refs.sqlite")
+    try:
+        asyncio.run(run())
+        return "right"
+    except hedgerow.HedgerowError as error:
+        assert "refs.sqlite is damaged" in str(error)
+        return "refused"
+    finally:
+        refs.disconnect()
+        other.disconnect()
+        shutil.rmtree(folder)
+
+
+@pytest.mark.parametrize("name", ["refs.sqlite", "refs.sqlite-wal"])
+def test_so_is_each_read_and_commit_of_a_process_that_had_the_file_open(tmp_path, name):
+    good, outcomes = written(tmp_path, is_killed=name != "refs.sqlite"), set()
+    for bit in bits_to_flip(good / name, 0, 120, (32, 4120) if name.endswith("wal") else (0, 4096)):
+        harm = lambda folder, bit=bit: flip(folder / name, bit)  # noqa: E731
+        outcomes.add(outcome_under_an_open_process(good, tmp_path / str(bit), harm, bit))
+    assert outcomes == {"right", "refused"}
+
+
+CALLS = {
+    "get": lambda refs: refs.get("ref/run-42"),
+    "scan": lambda refs: refs.scan("ref/", "ref0", 10),
+    "take the name": lambda refs: refs.commit({"ref/run-42": 0}, {"ref/run-42": b"another"}),
+    "delete": lambda refs: refs.commit({}, {"ref/run-42": None}),
+}
+
+
+@pytest.mark.parametrize("index", ["sqlite_autoindex_refs_1", "second_index"])
+@pytest.mark.parametrize("call", CALLS)
+def test_a_key_that_one_index_hides_is_not_taken_for_absent(tmp_path, index, call):
+    """The page's count of cells falls by one, which leaves a tree that looks sound."""
+    refs = SqliteRefs(path := tmp_path / "refs.sqlite")
+    asyncio.run(refs.commit({}, {"ref/a": b"head", "ref/b": b"head", "ref/run-42": b"head"}))
+    refs.disconnect()
+    with closing(sqlite3.connect(path)) as db:
+        [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [index])
+    flip(path, 8 * (4096 * (page - 1) + 4))
+    with pytest.raises(hedgerow.HedgerowError, match="is damaged: its two indexes of keys disagree"):
+        asyncio.run(CALLS[call](refs))
+    refs.disconnect()
+
+
 def pinned(folder):
     """A store in which only a pin holds a clip."""
     store = hedgerow.connect(folder)
@@ -118,7 +198,7 @@ HARMS = {
     "a value": "UPDATE refs SET value = CAST(value || ' ' AS BLOB) WHERE key = 'ref/run-42'",
     "a key": "UPDATE refs SET key = 'reg/run-42' WHERE key = 'ref/run-42'",
     "a revision": "UPDATE refs SET revision = revision - 1 WHERE key = 'ref/run-42'",
-    "the count of commits": "INSERT OR REPLACE INTO clock VALUES (1, 0)",
+    "the count of commits": "INSERT OR REPLACE INTO clock VALUES (1, 0, ~0)",
 }
 
 

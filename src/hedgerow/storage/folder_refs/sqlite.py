@@ -24,7 +24,7 @@ from hedgerow.storage.folder_refs.sqlite_copy import SqliteCopy
 from hedgerow.storage.folder_refs.sqlite_files import WAIT_SECONDS, Database
 from hedgerow.storage.folder_refs.turns import Passing, Turn, Turns
 from hedgerow.storage.mounts import may_write
-from hedgerow.storage.refs import STORE, Entry, Guard, Life, Moved, up_to_bytes
+from hedgerow.storage.refs import STORE, Entry, Guard, Life, Moved
 from hedgerow.util.tasks import Batcher, Waiting
 
 T = TypeVar("T")
@@ -44,7 +44,7 @@ _SCHEMA = """
 
 
 class _Commit(NamedTuple):
-    spelled: str
+    spelled: list[sqlite_commits.Step]
     upgrades: bool
     """Whether it changes the store's record, as a rise of the format does. A reader's seal shuts out no release."""
 
@@ -60,19 +60,19 @@ class SqliteRefs:
         self._copy: SqliteCopy | None = None
         self._has_existed = self._is_fenced = self._is_replaced = self._writes_checksums = False
         self._is_suspect = False
-        """Whether damage has shown since the last check. The next call then checks first, since a key may be hidden."""
+        """Whether damage has shown since the last check. The next call then checks first, so that no write spreads it."""
         _all.add(self)
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        query = f"SELECT * FROM refs WHERE key IN ({','.join('?' * len(keys))})"
-        found = dict(await self._select(query, keys, len(keys)))
+        clauses = f"WHERE key IN ({','.join('?' * len(keys))}) ORDER BY key"
+        found = dict(await self._select(clauses, keys, len(keys)))
         return [found.get(key) for key in keys]
 
     async def scan(
         self, start: str, end: str, limit: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
-        query = "SELECT * FROM refs WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return await self._select(query, (start, end, limit), limit, most_bytes)
+        clauses = "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        return await self._select(clauses, (start, end, limit), limit, most_bytes)
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         if self._is_suspect:
@@ -117,11 +117,10 @@ class SqliteRefs:
         return self._is_replaced
 
     async def _select(
-        self, query: str, arguments: Sequence[object], most: int, most_bytes: float = inf
+        self, clauses: str, arguments: Sequence[object], most: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
         def select(db: sqlite3.Connection) -> list[tuple[str, Entry]]:
-            with closing(db.execute(query, arguments)) as rows:
-                return up_to_bytes(sqlite_checks.checked(rows), most_bytes)
+            return sqlite_checks.select(db, clauses, arguments, most_bytes)
 
         if self._is_suspect:
             await self.verify(reads_rows=False)
