@@ -84,7 +84,7 @@ from hedgerow.format import records
 main, commit_all = hedgerow.connect(sys.argv[1]).create_branch("main"), sqlite_commits.commit_all
 
 def die(db, spelled):
-    if (records.REF + "main").encode().hex() + "' AS TEXT),x'" not in "".join(spelled):
+    if ("change", (records.REF + "main").encode()) not in [step[:2] for steps in spelled for step in steps]:
         return commit_all(db, spelled)
     index = os.open(sys.argv[1] + "/refs.sqlite-shm", os.O_RDWR)
     header = os.pread(index, 96, 0)

@@ -270,9 +270,13 @@ class SqliteRefs:
 
 
 def _shows_damage(error: Exception) -> bool:
-    """A damaged schema gives SQLite's plain error, as for an unknown column. Text that is no UTF-8 gives no code."""
+    """A damaged schema gives SQLite's plain error, as for an unknown column. Text that is no UTF-8 gives no code.
+
+    `Database` has opened the file for writing, so only a damaged header makes SQLite take it for read-only.
+    """
     if isinstance(error, sqlite3.OperationalError):
-        return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) == sqlite3.SQLITE_ERROR
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+        return code in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY)
     return not isinstance(error, OSError)
 
 
