@@ -32,4 +32,4 @@ In 500 more, of a store in which only a pin held a clip, `gc` deleted nothing th
 **Cost.** A cycle of branch, import of 100 rows, merge and delete, in memory on three cores, five runs of 300 in turn: medians of 12.1 to 13.5 ms with 0.8.0, and 12.1 to 13.8 ms now. That is within the noise.
 The check at opening took 0.9 ms for 1,000 rows, and 128 ms for 100,000. With every row's checksum, it took 2.8 and 269 ms.
 
-**Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that has the folder open can miss a key that is damaged meanwhile, until its next check. We saw that fail an assertion, and hold a read for ever. So after any sign of damage, each call now checks first.
+**Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that had the folder open could miss a key that was damaged meanwhile. We saw that fail an assertion, and hold a read for ever. [A second index](proving-a-key-absent.md) ended it.

@@ -95,7 +95,8 @@ async def use(refs, model, clock, chance):
             guards = {key: chance.choice([*model.get(key, [0])] * 15 + [0]) for key in keys[:8]}
             changes = {key: chance.randbytes(chance.choice([0, 40, 5000])) or None for key in keys[5:]}
             holds = all(satisfies(model.get(key), guard) for key, guard in guards.items())
-            assert await refs.commit(guards, changes) == ((clock := clock + 1) if holds else None)
+            clock += holds
+            assert await refs.commit(guards, changes) == (clock if holds else None)
             for key, value in changes.items() if holds else ():
                 model.pop(key, None)
                 model.update({key: Entry(value, clock)} if value else {})

@@ -114,7 +114,7 @@ def test_a_rise_of_the_format_gives_old_rows_checksums_and_shuts_out_their_write
         assert asyncio.run(other.commit({}, {"seal": b"1"})) == 2
         commit_as_060_to_080(old, "after a seal")
         assert asyncio.run(refs.commit({}, {"store": b"6"})) == 4
-        with pytest.raises(sqlite3.OperationalError, match="4 columns"):
+        with pytest.raises(sqlite3.OperationalError, match="table clock has 3 columns"):
             commit_as_060_to_080(old, "after the rise")
         assert asyncio.run(other.commit({}, {"seal": b"2"})) == 5
         assert old.execute("SELECT count(checksum) FROM refs").fetchall() == [(4,)]
@@ -127,3 +127,19 @@ def test_a_rise_of_the_format_gives_old_rows_checksums_and_shuts_out_their_write
     ]
     refs.disconnect()
     other.disconnect()
+
+
+def test_a_rise_that_finds_no_room_leaves_the_file_to_its_release(tmp_path):
+    refs = SqliteRefs(tmp_path / "refs.sqlite")
+    with closing(sqlite3.connect(tmp_path / "refs.sqlite", isolation_level=None)) as old:
+        old.executescript(SCHEMA)
+        commit_as_060_to_080(old, "before")
+        asyncio.run(refs.commit({}, {"seal": b"1"}))
+        refs._database._connection.execute("PRAGMA max_page_count = 1")
+        with pytest.raises(Unavailable, match="disk is full"):
+            asyncio.run(refs.commit({}, {"store": b"6"}))
+        commit_as_060_to_080(old, "after")
+    assert [key for key, _ in asyncio.run(refs.scan("", "~", 9))] == ["after", "before", "seal"]
+    refs.disconnect()
+    assert asyncio.run(refs.commit({}, {"store": b"6"})) == 4
+    refs.disconnect()

@@ -60,7 +60,7 @@ class SqliteRefs:
         self._copy: SqliteCopy | None = None
         self._has_existed = self._is_fenced = self._is_replaced = self._writes_checksums = False
         self._is_suspect = False
-        """Whether damage has shown since the last check. The next call then checks first, so that no write spreads it."""
+        """Whether damage has shown since the last check. The next call then checks first, so no write spreads it."""
         _all.add(self)
 
     async def get(self, *keys: str) -> list[Entry | None]:
