@@ -154,6 +154,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | In part: deposits are gone. |
 | [undoing-asks-revisions](undoing-asks-revisions.md) | Undoing asks a cell's revisions, and guesses nothing. | Stands |
 | [checksums-in-a-folders-refs](checksums-in-a-folders-refs.md) | Rows have checksums, and the trees and the WAL are checked. | Stands |
+| [proving-a-key-absent](proving-a-key-absent.md) | A folder's keys are in two indexes, which must agree at every read and commit. | Stands |
 | [lent-room](lent-room.md) | On a full disk, SQLite is lent files that have their blocks. | Stands |
 | [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Stands |
 | [screening-reverts](screening-reverts.md) | A revert notes which forks it can concern, and other merges pass over it. | Stands |
