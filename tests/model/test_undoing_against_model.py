@@ -399,11 +399,20 @@ class History:
         self.store.pin(point.id, pin := f"pin{len(self.told)}")
         assert self.copy(pin).digest() == point.digest
 
-    def copy(self, pin):
-        """It may be refused only for audio that would leak, and must go through once the receiver has that."""
+    def copy_all_the_same(self, pin):
+        """Undos that cannot be carried refuse a copy, which changes nothing, until it is asked for as stored."""
         before = self.other_store.refs()
         try:
             return self.store.copy(pin, self.other_store)
+        except hedgerow.LeftBehind:
+            assert self.other_store.refs() == before
+            return self.store.copy(pin, self.other_store, as_stored=True)
+
+    def copy(self, pin):
+        """It may then be refused only for audio that would leak, and must go through once the receiver has that."""
+        before = self.other_store.refs()
+        try:
+            return self.copy_all_the_same(pin)
         except hedgerow.HedgerowError as error:
             if not (named := re.search(r"never had: the one that '(\w+)' has in commit (\w+)", str(error))):
                 raise
@@ -419,7 +428,7 @@ class History:
             "it is new since the last copy"
         )
         self.store.pin(commit, given := f"{pin}-needs-{len(before)}")
-        self.store.copy(given, self.other_store)
+        self.copy_all_the_same(given)
         return self.copy(pin)
 
     def check_history(self, point, id):
