@@ -30,6 +30,8 @@ Nothing here was timed. The figures are which of five kinds of secrets each opti
 
 A node with no permit, or an old one, waits and names the command. One with a permit that it cannot honour exits, so that a service manager shows the fault. It does so only when every member is present and empty, so a replaced disk still joins, and only after 5 s, so that the others see the cause too, and a waiting command reaches it after a restart.
 
+A founding can be interrupted after one member has made its journal. The others took that for a cluster with lost disks, and then ignored the command for good. They now wait for a permit while too few have a journal, and none has a mark of a past.
+
 ## What it costs
 
 Nodes that first start over a day after `init` need the command. Wiping a test cluster and putting `new-cluster` back no longer founds: delete `secrets/founded` too, or make a new one.

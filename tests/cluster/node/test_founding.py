@@ -10,6 +10,8 @@ import sys
 import pytest
 from refs_rig import eventually, with_rig
 
+from hedgerow.cluster.journal import folder_of
+from hedgerow.cluster.journal.consensus import files
 from hedgerow.cluster.node import operator, permit
 from hedgerow.cluster.settings import secrets
 from hedgerow.errors import InvalidInput
@@ -145,6 +147,20 @@ async def test_the_command_founds_nothing_beside_one_original_disk(rig):
     rig.start("c")
     with pytest.raises(InvalidInput, match="the data folder or secrets of c"):
         await asyncio.wait_for(founding, 120)
+
+
+@with_rig("abc")
+async def test_the_command_finishes_a_founding_that_was_interrupted(rig):
+    rig.secrets.founding_permit_path.unlink()
+    copy_for_the_operator(rig)
+    first = folder_of(rig.cluster.node("a"))
+    first.parent.mkdir()
+    files.found(first)
+    rig.start("abc")
+    await rig.waits("b", COMMAND)
+    assert (await found(rig)).returncode == 0
+    await rig.write(5)
+    await rig.check()
 
 
 @with_rig("a")

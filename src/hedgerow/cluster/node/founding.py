@@ -123,7 +123,8 @@ class Founding:
                 logger.info("founding a new cluster")
                 await asyncio.to_thread(files.found, self._journal)
             return False
-        if not founded:
+        # Too few journals, and no sign of a past: a founding was interrupted, and needs a permit to go on.
+        if not founded or (not is_enough and all(state.is_new for state in states.values())):
             raise self._no_refs(states)
         return True
 
