@@ -16,3 +16,6 @@ That deleted `unrecorded.py`, the clearing of times, and the refusal of any numb
 
 **What I got wrong.** I took "add the empty columns" for harmless. An old test showed otherwise: with `start_ms,end_ms` beside emptied `start,end`, the importer went by the plainer, empty columns, and stored the whole recording under the new times.
 Reporting such a line would have sent users who followed one message to a second. So an empty cell now gives way to a filled one of the same role, as if its column were absent.
+That also changes a plain import of a table in which some rows fill only the second set of columns. 0.8.0 stored their whole recordings.
+
+Giving the times was not enough where only `--time-columns` had made them times. A correction without that option stored the whole recording beside them, so it is now reported.

@@ -75,6 +75,18 @@ def test_a_new_path_needs_each_time(lab, names, times, options, how):
     assert row["payload"] == wav(5, 4) and not any(map(row.get, names.split(",")))
 
 
+@pytest.mark.parametrize("path", ["r.wav", "s.wav"])
+def test_times_that_once_had_to_be_named_are_not_passed_over(lab, path):
+    named = {"time_columns": ("cue_in", "cue_out")}
+    files = {"t.csv": "id,path,cue_in,cue_out\na,r.wav,1.0,2.5\n", "r.wav": wav(0, 4), "s.wav": wav(5, 4)}
+    before = lab.load(files, "t.csv", **named)
+    fix = {"t.csv": f"id,path,cue_in,cue_out\na,{path},0.5,1.0\n"}
+    assert lab.load(fix, "t.csv", replace=True, format="csv") == before
+    assert "--time-columns cue_in,cue_out" in lab.complaints()
+    assert lab.load({}, "t.csv", replace=True, **named)["a"]["import/duration"] == 0.5
+    assert lab.load({}, "t.csv", replace=True, times="ignore")["a"]["payload"] == files[path]
+
+
 def test_the_same_audio_under_a_new_path_needs_none(lab):
     before = lab.load({"t.csv": "id,path,duration\na,old.wav,1.0\n", "old.wav": wav(0, 1)}, "t.csv")
     after = lab.load({"t.csv": "id,path\na,new.wav\n", "new.wav": wav(0, 1)}, "t.csv", replace=True)
