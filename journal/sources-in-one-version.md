@@ -35,3 +35,4 @@ The first design accepted weaker signs where the strong one was missing, and eac
 
 Hashing cannot replace the signs: the first pass reads a tar's headers and not its audio, so there is nothing earlier to compare with. The inode no longer counts, since FUSE may renumber a file, and a file that takes another's name has another ctime.
 One `--skip` answers for all three kinds of table, or credentials for one prefix would meet three refusals in turn. A folder that may be entered but not listed needs none, since asking for the log by name shows that it is absent.
+That takes the very name: when any pattern that fitted it counted, Spark's usual `--skip '_*'` hid the logs of Hudi and Iceberg. A log is looked for above a file's real path too, since a symbolic link to a partition hid it.

@@ -8,6 +8,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from corpora import write
 
 from hedgerow import InvalidInput
 
@@ -71,6 +72,7 @@ def test_a_sample_may_be_named_like_a_column(lab):
     "log",
     [
         "_delta_log/0.json",
+        "_delta_log/9.checkpoint.parquet",
         ".hoodie/hoodie.properties",
         "metadata/v1.metadata.json",
         "metadata/00001-9c12d441-03fe-4693-9a96-a0705ddf69c1.gz.metadata.json",
@@ -83,6 +85,24 @@ def test_a_table_whose_log_says_which_files_count_is_refused(lab, log, named):
         lab.load(files, named)
     assert list(lab.load({}, named, skip=[skip])) == ["a"]
     assert list(lab.load({}, "t/data/n=1/0.parquet", "named")) == ["a"]
+
+
+@pytest.mark.parametrize(("link", "target"), [("view", "t/n=1"), ("view/0.parquet", "t/n=1/0.parquet")])
+def test_a_symbolic_link_hides_no_log(lab, link, target):
+    write(lab.folder, {"t/_delta_log/0.json": "{}", "t/n=1/0.parquet": saved(pa.table({"id": ["a"]}))})
+    (lab.folder / link).parent.mkdir(exist_ok=True)
+    (lab.folder / link).symlink_to(lab.folder / target)
+    with pytest.raises(InvalidInput, match="a table of Delta Lake"):
+        lab.load({}, "view")
+    assert list(lab.load({}, "view", skip=["_delta_log"])) == ["a"]
+
+
+@pytest.mark.parametrize("log", [".hoodie/hoodie.properties", "metadata/v1.metadata.json"])
+def test_a_pattern_skips_only_the_logs_that_it_fits(lab, log):
+    files = {log: "{}", "_SUCCESS": "", "data/0.parquet": saved(pa.table({"id": ["a"]}))}
+    with pytest.raises(InvalidInput, match="deleted rows"):
+        lab.load(files, skip=["_*"])
+    assert list(lab.load({}, "data", skip=["_delta_log"])) == ["a"]
 
 
 def test_other_metadata_above_a_folder_is_no_log(lab):

@@ -16,9 +16,9 @@ from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
 
 _ANY_LOG = "_delta_log"
-"""To skip this name is to look for no table's log."""
+"""To skip this very name is to look for no table's log. A pattern such as `_*` hides only the logs that it fits."""
 _TABLE_LOGS = {
-    "_delta_log": ("Delta Lake", r".*\.json"),
+    "_delta_log": ("Delta Lake", r".*\.(json|parquet)"),
     ".hoodie": ("Hudi", r"hoodie\.properties"),
     "metadata": ("Iceberg", r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro"),
 }
@@ -138,7 +138,10 @@ def require_finished(folder: Path) -> None:
 
 def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
-    folders = {Path(os.path.abspath(file)).parent for file in files}
+    if _ANY_LOG in options.skip:
+        return
+    places = (place for file in files for place in (os.path.abspath(file), os.path.realpath(file)))
+    folders = {Path(place).parent for place in places}
     above = {
         up
         for each in folders
@@ -148,7 +151,7 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     unseen = None
     for folder in sorted(above):
         for name, (kind, pattern) in _TABLE_LOGS.items():
-            if is_skipped(folder, name, options) or is_skipped(folder, _ANY_LOG, options):
+            if is_skipped(folder, name, options):
                 continue
             if is_log := _is_log(folder / name, pattern):
                 raise InvalidInput(
