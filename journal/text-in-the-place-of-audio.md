@@ -13,3 +13,5 @@ The check lies where every layout's audio is opened, so folders, tars, Parquet, 
 
 A payload may be meant to be text: `import_rows` takes any bytes, and an export must import back. So the check needs the source to call the bytes audio, by a suffix or by a column other than `payload`.
 Nobody means to store a pointer, so one is also refused in the place of a transcript, a table, a shard or a file of any suffix.
+
+**Random samples were the wrong test.** Quiet G.711 has no control character, and is full of brackets, so real clips that began with `{}` or `[[` were refused. JSON must now show a key or a value, or be a few brackets alone. Blank lines before a page no longer count towards the 512 bytes.

@@ -32,6 +32,7 @@ def test_whispers_text_is_that_of_its_json(lab, parts, folder):
     (row,) = lab.load(whisper(parts, folder)).values()
     assert (row["text"], row["payload"], row["language"]) == ("".join(parts), wav(0, 1), "en")
     assert len(row["segments"]) == len(parts) and not lab.report.left_out
+    assert "talk.json" not in str(lab.report.notes)
 
 
 @pytest.mark.parametrize(
@@ -80,6 +81,29 @@ def test_a_clips_own_transcript_is_no_list_though_it_starts_with_a_clips_name(la
     }
 
 
+@pytest.mark.parametrize("notes", ["notes.txt", "meta/notes.txt"])
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"wav/a_1.txt": "one", "wav/a_2.txt": "two"},
+        {"txt/a_1.lab": "one", "txt/a_2.lab": "two"},
+        {"t.csv": "path,text\nwav/a_1.wav,one\nwav/a_2.wav,two\n"},
+        {"lists/t.csv": "path,text\n../wav/a_1.wav,one\n../wav/a_2.wav,two\n"},
+    ],
+)
+def test_lines_that_only_name_clips_give_way_to_any_other_transcripts(lab, files, notes):
+    clips = {"wav/a_1.wav": wav(1), "wav/a_2.wav": wav(2)}
+    rows = lab.load(clips | files | {notes: "a_1 too noisy\na_2 clipped a bit\n"})
+    assert {row["text"]: row["payload"] for row in rows.values()} == {"one": wav(1), "two": wav(2)}
+    assert notes in str(lab.report.notes)
+    assert lab.load({}, notes, "named", audio_root=lab.folder)["a_1"]["text"] == "too noisy"
+
+
+def test_such_lines_change_no_rerun_of_clips_that_went_in_bare(lab):
+    before = lab.load({"wav/a_1.wav": wav(1), "wav/a_2.wav": wav(2)})
+    assert lab.load({"text/scores.txt": "a_1 0.5\na_2 0.7\n"}, replace=True) == before
+
+
 FEATURES = {"audio": {"_type": "Audio"}, "label": {"_type": "ClassLabel", "names": ["no", "yes"]}}
 COLUMNS = {
     "audio": [{"bytes": wav(n), "path": f"u{n}.wav"} for n in range(3)],
@@ -94,6 +118,12 @@ def ipc(rows=slice(3), new=pa.ipc.new_stream, **options):
     with new(sink, table.schema, options=pa.ipc.IpcWriteOptions(**options)) as writer:
         writer.write_table(table, 2)
     return sink.getvalue().to_pybytes()
+
+
+def with_a_huge_batch():
+    reader = pa.ipc.MessageReader.open_stream(ipc())
+    size = [message.body.size for message in reader][1]
+    return ipc().replace(size.to_bytes(8, "little"), (1 << 60).to_bytes(8, "little"), 1)
 
 
 def state(*names, **more):
@@ -129,6 +159,19 @@ def test_arrow_gives_the_rows_that_parquet_does(lab, tmp_path, monkeypatch, file
     assert import_corpus(lab.store, f"{bucket.root}/{path}", "main", **options).unchanged == 3
 
 
+def test_a_saved_dict_has_the_splits_that_it_lists(lab):
+    files = SAVED | {"dataset_dict.json": '{"splits": ["train", "empty"]}', "empty/state.json": state()}
+    assert sorted(lab.load(files)) == ["u0.wav", "u1.wav"]
+    assert "test/data-00000" in (notes := str(lab.report.notes)) and "dataset_dict" not in notes
+    assert "empty" not in notes and "not a manifest" not in notes
+
+
+def test_a_split_that_was_not_saved_whole_is_refused(lab):
+    with pytest.raises(InvalidInput, match=r"lists the split 'test'.*--skip test"):
+        lab.load({name: data for name, data in SAVED.items() if name != "test/state.json"})
+    assert sorted(lab.load({}, skip=["test"])) == ["u0.wav", "u1.wav"]
+
+
 def test_a_dataset_as_hugging_face_saves_it(lab):
     datasets = pytest.importorskip("datasets")
     rows = datasets.Dataset(pa.table(COLUMNS)).cast_column("label", datasets.ClassLabel(names=["no", "yes"]))
@@ -146,6 +189,7 @@ def test_a_dataset_as_hugging_face_saves_it(lab):
         ({"state.json": state("a.arrow", "b.arrow"), "a.arrow": ipc()}, "b.arrow: cannot be read"),
         ({"state.json": state("a.arrow"), "a.arrow": ipc()[:-8]}, "may be cut short"),
         ({"state.json": state("a.arrow"), "a.arrow": ipc() * 2}, "data follows the end"),
+        ({"state.json": state("a.arrow"), "a.arrow": with_a_huge_batch()}, "a.arrow: cannot be read"),
         ({"state.json": state("a.arrow"), "a.arrow": b"no stream"}, "a.arrow: cannot be read"),
         ({"state.json": state("a.arrow", _indices_data_files=[{}]), "a.arrow": ipc()}, "only some rows"),
     ],

@@ -23,6 +23,8 @@ TEXTS = [
     (b'{\n  "error": "Invalid token"\n}', "JSON"),
     (b'[{"message": "Not Found"}]', "JSON"),
     (b"[]", "JSON"),
+    (b"{ }\n", "JSON"),
+    (b"\r\n" * 900 + b"<html>", "HTML"),
 ]
 GOOD = wav(1)
 
@@ -108,10 +110,12 @@ def test_a_pointer_replaces_no_audio(plain):
     assert plain.load(loose(POINTER), replace=True) == before and plain.report.left_out == 1
 
 
-@pytest.mark.parametrize("name", ["t.csv", "t.jsonl", "t.tar", "t.parquet"])
+@pytest.mark.parametrize("name", ["t.csv", "t.jsonl", "t.tar", "t.parquet", "t.jsonl.gz", "t.tar.gz"])
 def test_a_pointer_in_the_place_of_a_table_or_a_shard_stops_the_import(plain, name):
+    plain.folder.mkdir()
+    (plain.folder / name).write_bytes(POINTER)
     with pytest.raises(InvalidInput, match=f"{name}: a Git LFS pointer"):
-        plain.load({name: POINTER})
+        plain.load({})
 
 
 @pytest.mark.parametrize(
@@ -119,11 +123,19 @@ def test_a_pointer_in_the_place_of_a_table_or_a_shard_stops_the_import(plain, na
     [
         loose(wav(2)) | {"b.txt": POINTER},
         {"t.csv": "id,path\na,a.wav\nb,b.mp4\n", "a.wav": GOOD, "b.mp4": POINTER},
+        {"wav.scp": "a a.wav\nb b.ark:2\n", "a.wav": GOOD, "b.ark": POINTER},
+        {"t.csv": "id,audio\na,a.wav\nb,b.zip:40:1644\n", "a.wav": GOOD, "b.zip": POINTER},
+        {"t.tar": tar(("a.wav", GOOD), ("b.wav", wav(2)), ("b.npy", POINTER))},
     ],
 )
 def test_a_pointer_is_no_transcript_and_no_file_of_another_kind(plain, files):
     plain.load(files)
     assert_reported(plain, "git lfs pull")
+
+
+def test_a_pointer_in_the_place_of_a_tables_tar_is_named(plain):
+    plain.load({"t.csv": TABLE, "0.tar": tar(("a.wav", GOOD)), "1.tar": POINTER})
+    assert plain.report.left_out == 1 and "1.tar is a Git LFS pointer" in str(plain.report.notes)
 
 
 @pytest.mark.parametrize(
@@ -154,6 +166,8 @@ def test_samples_with_no_header_are_not_taken_for_text():
     draw = random.Random(0)
     for start in b"<a>", b'{"', b"[1", b"<!", b"\xff\xfe<\0a\0>\0\0\0":
         assert not any(kind_of_text(start + draw.randbytes(500)) for _ in range(200))
+    for quiet in b"{}~\x7f\xfb\xfd\xfe\xff", b"[]UTYZ\xd5\xd4\xdb":  # u-law and A-law
+        assert not any(kind_of_text(bytes(draw.choices(quiet, k=160))) for _ in range(2000))
 
 
 def test_clips_of_unknown_length_are_counted_and_named(lab, monkeypatch):

@@ -5,7 +5,7 @@ from __future__ import annotations
 import io
 import os
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from itertools import filterfalse, islice
 from pathlib import Path
@@ -214,14 +214,13 @@ class Corpus:
 def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
     kind, path = FORMATS[source.format], source.path
     all_used, reading = reading.used, replace(reading, used=[path])
-    with reading_of(path):
+    own = [path] * path.is_file()
+    with _unless_changed(own), reading_of(path):
         items = kind.read(path, reading)
         if id_columns.applies(source, reading):
             items = id_columns.renamed(items, path, reading)
         if reading.options.id_column:
             items = id_columns.required(items, path, reading.options.id_column)
-        own = [path] * path.is_file()
-        _require_same(own)
         tables, read = None, list[str | Path]()
         for item in chunks(
             items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS
@@ -272,6 +271,17 @@ def _archives(chunk: Chunk) -> set[str]:
     """The local files in which its rows give places."""
     recordings = () if set(map(type, chunk.audio)) == {str} else map(recording_of, chunk.audio)
     return set(filterfalse(mirror.of, {each.path for each in recordings if type(each) is Span}))
+
+
+@contextmanager
+def _unless_changed(files: list[Path]) -> Iterator[None]:
+    """A file that is being written may look damaged, and is then refused for the change."""
+    _require_same(files)
+    try:
+        yield
+    except InvalidInput:
+        _require_same(files)
+        raise
 
 
 def _require_same(files: Iterable[PathLike]) -> None:

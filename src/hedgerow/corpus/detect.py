@@ -24,7 +24,7 @@ from hedgerow.corpus.formats import (
     lhotse,
     transcripts,
 )
-from hedgerow.corpus.formats.folder import held_out_lists, sidecars_among
+from hedgerow.corpus.formats.folder import SIDECARS, held_out_lists, sidecars_among, stem_and_suffix
 from hedgerow.corpus.formats.jsonl import Nesting, first_keys
 from hedgerow.corpus.formats.roles import Columns, audio_column, id_column, is_metadata, require_columns
 from hedgerow.corpus.formats.tars import first_names
@@ -87,7 +87,12 @@ def _named_file(path: Path, reading: Reading) -> tuple[str, Path]:
     is_usual = "wav.scp" in files and path in files.values()
     if kind == "kaldi" or (kind is None and (is_usual or kaldi.lists_audio(path, reading))):
         return "kaldi", kaldi.source_of(path)
-    return _detect(path, reading) if kind in (None, "audiofolder") else kind, path
+    try:
+        return _detect(path, reading) if kind in (None, "audiofolder") else kind, path
+    except InvalidInput:
+        if not transcripts.far_clips(path, reading):
+            raise
+        return "librispeech", path
 
 
 def _rank(kind: str, path: Path, reading: Reading) -> int:
@@ -106,12 +111,15 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         for each, path in found:
             ranks[each] = 2 if ranks[each] == 2 else max(ranks[each], _rank(each, path, reading))
         found = [source for source in found if ranks[source[0]] == max(ranks.values())]
+    is_bare = kind is None and all(_rank(*source, reading) == 0 for source in found)
+    if far := _far_lists(root, reading) if is_bare else []:
+        found = [("librispeech", path) for path in far]
     tree.require_no_table_log((path for kind, path in found if kind == "parquet"), reading.options)
     kinds = sorted({kind for kind, _ in found})
     if len(kinds) > 1:
         examples = " and ".join(f"{kind} ({dict(found)[kind]})" for kind in kinds)
         raise InvalidInput(f"{root}: it holds {examples}; name the files to import, or use --format")
-    is_loose = kind is None and any(kaldi.is_other_list(path.name) for _, path in found)
+    is_loose = far or (kind is None and any(kaldi.is_other_list(path.name) for _, path in found))
     if found and not (is_loose and _was_imported_bare(root, reading)):
         return found
     if (
@@ -133,6 +141,16 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
     return [("folder", root)]
 
 
+def _far_lists(root: Path, reading: Reading) -> list[Path]:
+    """Lists that only their keys show to be transcripts. They may be notes, so a clip's own files overrule them."""
+    refused = [path for path in reading.refused if path.is_relative_to(root)]
+    lists = {path: keys for path in refused if (keys := transcripts.far_clips(path, reading))}
+    named = {key.lower() for keys in lists.values() for key in keys}
+    files = (name for _, names in tree.walk(root, reading.options) for name in names) if lists else ()
+    described = (stem_and_suffix(name)[0] for name in files if name.lower().endswith(tuple(SIDECARS)))
+    return list(lists) if named.isdisjoint(described) else []
+
+
 def _was_imported_bare(root: Path, reading: Reading) -> bool:
     """Whether the branch has clips of this folder under their paths, and not as a list such as train.scp names them."""
     prefix = reading.options.prefix_for(root)
@@ -152,6 +170,8 @@ def _manifests(folder: Path, reading: Reading) -> Iterator[tuple[str, Path]]:
     if found := _manifests_among(folder, files, reading):
         yield from found
         return
+    if arrow.SPLITS in files and reading.options.format in (None, "arrow"):
+        folders = arrow.without_old_splits(folder, folders, reading)
     for child in tree.subfolders(folder, folders):
         yield from _manifests(child, reading)
 
@@ -163,7 +183,7 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
         name.lower() in ("wav.scp", "wav.scp.txt", "wav.scp.gz") for name in others
     ):
         return [("kaldi", kaldi.source_of(folder / "wav.scp"))]
-    if kind in (None, "arrow") and arrow.STATE in others and (saved := arrow.saved_in(folder)):
+    if kind in (None, "arrow") and arrow.STATE in others and (saved := arrow.saved_in(folder)) is not None:
         reading.used.extend([folder / arrow.STATE, folder / "dataset_info.json"])
         return [("arrow", path) for path in saved if not tree.is_skipped(folder, path.name, reading.options)]
     suffixes = _MANIFESTS if kind in (None, "audiofolder") else FORMATS[kind].suffixes

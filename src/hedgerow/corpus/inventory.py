@@ -19,6 +19,7 @@ from hedgerow.corpus.formats.tars import first_names
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Audio, Chunk, Command, Problem, Reading, Span, recording_of
 from hedgerow.corpus.names import is_audio_file, is_checksum, is_named_text
+from hedgerow.corpus.packing import POINTER, START_BYTES, is_pointer
 from hedgerow.errors import InvalidInput
 
 NAMES_SHOWN = 20  # for each suffix; the rest are counted
@@ -168,7 +169,11 @@ class Inventory:
             more = self._counts[suffix] - NAMES_SHOWN
             rest = f", and {more:,} more named *{suffix}" if more > 0 else ""
             yield f"not read: {', '.join(paths[:NAMES_SHOWN])}{rest}"
-        for path, cause in islice(self._reading.refused.items(), NAMES_SHOWN):
+            if pointer := next((path for path in paths if is_pointer(_start(path, START_BYTES))), None):
+                yield f"{pointer} is {POINTER}"
+        refused = self._reading.refused
+        unread = compress(refused.items(), ~self._read.has(self._keys(list(map(str, refused)))))
+        for path, cause in islice(unread, NAMES_SHOWN):
             if path.suffix.lower() != ".txt":
                 yield f"not a manifest: {cause}"
 

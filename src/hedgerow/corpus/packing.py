@@ -11,10 +11,13 @@ from hedgerow.errors import InvalidInput
 START_BYTES = 512
 POINTER = "a Git LFS pointer; fetch the file with git lfs pull"
 _POINTER = rb"version https?://(git-lfs|hawser)\.github\.com/spec/"
+# Quiet G.711 with no header is full of brackets, so JSON needs a key or a value, or else is a few brackets alone.
+_JSON = rb'[\[\s]*\{\s*"|\[[\[\s]*("|-?\d|true|false|null)|[\[{][][{},\s]{1,15}\Z'
+_BLANK = re.compile(rb"(\xef\xbb\xbf)?\s*")
 _TEXTS = {
     POINTER: re.compile(_POINTER),
     "HTML or XML, such as a server's error page": re.compile(rb"<([!?]|[A-Za-z][\w:.-]*[\s/>])"),
-    "JSON, such as a server's error message": re.compile(rb'\{\s*["}]|\[\s*([]\[{"]|-?\d|true|false|null)'),
+    "JSON, such as a server's error message": re.compile(_JSON),
 }
 _CONTROL = re.compile(rb"[\0-\x08\x0e-\x1a\x1c-\x1f]")
 _CAUSES = {
@@ -36,9 +39,14 @@ def refuse_packed(path: Path, start: bytes) -> None:
             raise InvalidInput(f"{path}: {cause}")
 
 
+def is_pointer(data: bytes) -> bool:
+    return _TEXTS[POINTER].match(data) is not None
+
+
 def kind_of_text(data: bytes | memoryview) -> str | None:
     """What these bytes are, if they are text that a failed download leaves in the place of a file."""
-    start = bytes(data[:START_BYTES])
+    first = blank.end() if (blank := _BLANK.match(data)) else 0
+    start = bytes(data[first : first + START_BYTES])
     if start.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         start = start.decode("utf-16", "replace").encode()
     if _CONTROL.search(start):  # Samples with no header may begin with any character.

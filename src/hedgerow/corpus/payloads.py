@@ -388,13 +388,18 @@ def _file_size(path: str) -> int:
 def _read_span(path: str, offset: int, size: int | None) -> bytes:
     if size is None:
         if not (header := _read_some(path, offset, 8)).startswith(b"RIFF"):
-            raise BadRow(f"there is no WAV file at byte {offset} of {path}")
+            raise _not_in(path, f"there is no WAV file at byte {offset} of {path}")
         size = 8 + int.from_bytes(header[4:], "little")
     if size > MAX_PAYLOAD_BYTES:
         raise BadRow(f"its audio is over 1 GiB: {path}")
     if len(data := _read_some(path, offset, size)) < size:
-        raise BadRow(f"its audio is cut short: {path}")
+        raise _not_in(path, f"its audio is cut short: {path}")
     return data
+
+
+def _not_in(archive: str, cause: str) -> BadRow:
+    is_pointer = packing.is_pointer(_read_some(archive, 0, packing.START_BYTES))
+    return BadRow(f"{archive} is {packing.POINTER}" if is_pointer else cause)
 
 
 def _read_some(path: str, offset: int, size: int) -> bytes:

@@ -30,7 +30,7 @@ from hedgerow.corpus.names import (
     free_name,
     is_audio_file,
 )
-from hedgerow.corpus.packing import POINTER, START_BYTES, kind_of_text, refuse_packed
+from hedgerow.corpus.packing import POINTER, START_BYTES, is_pointer, refuse_packed
 from hedgerow.errors import InvalidInput
 
 MAX_RECORD_CHARS = 64 << 20
@@ -51,7 +51,8 @@ _KEY = re.compile(r'("(?:[^"\\]|\\.)*+")\s*:\s*')
 def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
     versions.stat(path)
     with versions.opened(path) as stored:
-        plain: Any = gzip.open(stored) if path.suffix.lower() == ".gz" else stored  # noqa: SIM115
+        is_gzipped = path.suffix.lower() == ".gz" and not is_pointer(stored.peek(START_BYTES))
+        plain: Any = gzip.open(stored) if is_gzipped else stored  # noqa: SIM115
         with io.TextIOWrapper(plain, options.encoding, "surrogateescape", newline="\n") as file:
             refuse_packed(path, plain.peek(START_BYTES))
             yield file
@@ -70,7 +71,7 @@ def decode(data: bytes) -> str:
     """The text of a tar's member, or of a file that describes one clip. Raises ValueError."""
     if b"\0" in data:
         raise ValueError(_ZEROS)
-    if data.startswith(b"version ") and kind_of_text(data) == POINTER:
+    if is_pointer(data):
         raise ValueError(f"it is {POINTER}")
     return data.decode("utf-8-sig")
 

@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import json
+import os
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 
-from hedgerow.corpus import versions
+from hedgerow.corpus import tree, versions
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
 from hedgerow.corpus.formats.parquet import read_columns
 from hedgerow.corpus.model import Item, Reading
@@ -19,19 +21,22 @@ from hedgerow.errors import InvalidInput
 SUFFIXES = ".arrow", ".arrows", ".feather"
 FILE_START = b"ARROW1"
 STATE = "state.json"
+SPLITS = "dataset_dict.json"
 _STREAM_END = b"\xff\xff\xff\xff\0\0\0\0"
 
 
-def saved_in(folder: Path) -> list[Path]:
-    """The files of a saved dataset, or none. Others may lie beside them, with the rows that some `map` made."""
-    state = {}
+def _json_in(file: Path) -> Any:
     with suppress(ValueError, RecursionError, OSError):
-        state = json.loads(versions.contents(folder / STATE))
+        return json.loads(versions.contents(file))
+
+
+def saved_in(folder: Path) -> list[Path] | None:
+    """The files of a saved dataset, if it is one. Others may lie beside them, with the rows that some `map` made."""
+    state = _json_in(folder / STATE)
     try:
-        names = [each["filename"] for each in state["_data_files"]]
-        files = [folder / Path(name).name for name in names]
+        files = [folder / Path(each["filename"]).name for each in state["_data_files"]]
     except (TypeError, KeyError):
-        return []
+        return None
     if state.get("_indices_data_files"):
         raise InvalidInput(
             f"{folder}: its dataset selects only some rows of its files; save it with to_parquet"
@@ -39,22 +44,48 @@ def saved_in(folder: Path) -> list[Path]:
     return files
 
 
+def without_old_splits(folder: Path, folders: list[str], reading: Reading) -> list[str]:
+    """Of the folders in a saved `DatasetDict`. Saving it again leaves the splits that it no longer has."""
+    try:
+        splits = list(map(str, _json_in(folder / SPLITS)["splits"]))
+    except (TypeError, KeyError):
+        return folders
+    saved = {name for name in folders if saved_in(folder / name) is not None}
+    for name in splits if saved else ():
+        if name not in saved and not tree.is_skipped(folder, name, reading.options):
+            raise InvalidInput(
+                f"{folder / SPLITS} lists the split {name!r}, and {folder / name / STATE} does not give its files; "
+                f"save or fetch it again, or leave it out with --skip {name}"
+            )
+    reading.used.append(folder / SPLITS)
+    return [name for name in folders if name in splits or name not in saved]
+
+
 def read(path: Path, reading: Reading) -> Iterator[Item]:
-    with versions.opened(path) as stored:
-        refuse_packed(path, start := stored.read(START_BYTES))
-    # A map, since a batch may hold gigabytes of audio, which a first pass leaves unread.
-    with versions.patiently(path, lambda: pa.memory_map(bytes(path))) as file:
+    try:
+        yield from _read(path, reading)
+    except MemoryError:
+        raise InvalidInput(f"{path}: cannot be read: a batch is damaged, or does not fit in memory") from None
+
+
+def _read(path: Path, reading: Reading) -> Iterator[Item]:
+    # No memory map: rows that were read would change with the file, and a file that shrank would kill the process.
+    with versions.opened(path) as file:
+        refuse_packed(path, start := file.read(START_BYTES))
+        size = file.seek(0, os.SEEK_END)
         is_stream = not start.startswith(FILE_START)
         opened = pa.ipc.open_stream if is_stream else pa.ipc.open_file
+        file.seek(0)
         schema = opened(file).schema
-        if is_stream and file.read_at(len(_STREAM_END), file.size() - len(_STREAM_END)) != _STREAM_END:
+        file.seek(size - len(_STREAM_END))
+        if is_stream and file.read() != _STREAM_END:
             raise InvalidInput(f"{path}: the Arrow stream has no end, so it may be cut short")
 
         def whole() -> Iterator[pa.RecordBatch]:
             file.seek(0)
             reader = opened(file)
             yield from reader if is_stream else map(reader.get_batch, range(reader.num_record_batches))
-            if is_stream and file.tell() < file.size():
+            if is_stream and file.tell() < size:
                 raise InvalidInput(
                     f"{path}: data follows the end of the Arrow stream; import its parts apart"
                 )

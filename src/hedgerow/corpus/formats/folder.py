@@ -80,7 +80,7 @@ class _Apart:
         for folder, files in tree.walk(root, options):
             others = [name for name in files if name.lower().endswith(tuple(SIDECARS)) and text.is_text(name)]
             for name in set(others).difference(*sidecars_among(files).values()) if others else ():
-                stem, suffix = _stem_and_suffix(name)
+                stem, suffix = stem_and_suffix(name)
                 self._suffixes.add(suffix)
                 self._places.setdefault(folder, set())
                 pairs.add(stem, True)
@@ -139,7 +139,7 @@ class _Apart:
             files = tree.listing(folder, reading.options)[0] if shapes else []
             for name in sorted(set(files).difference(*sidecars_among(files).values())):
                 if _shape(name) in shapes and not self._pairs.get(f"/{str(folder / name)!a}"):
-                    keys = self._keys(folder, _stem_and_suffix(name)[0])
+                    keys = self._keys(folder, stem_and_suffix(name)[0])
                     has_near = any(self._pairs.get(key) is not None for key in keys[:-1])
                     if not has_near and (
                         self._pairs.get(keys[-1]) is None or os.fsencode(folder) in self._mirrored
@@ -152,7 +152,7 @@ def _shape(name: str) -> str:
     return re.sub(r"\d+", "0", name)
 
 
-def _stem_and_suffix(name: str) -> tuple[str, str]:
+def stem_and_suffix(name: str) -> tuple[str, str]:
     suffix = next(filter(name.lower().endswith, SIDECARS))
     return tree.stem(name[: -len(suffix)]).lower(), suffix
 

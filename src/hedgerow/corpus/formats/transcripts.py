@@ -11,7 +11,14 @@ from hedgerow.corpus.formats.clips import Finder, only
 from hedgerow.corpus.formats.delimited import second_and_third
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.model import BadRow, Guess, Item, Problem, Reading, Recording, Row, Segment
-from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, TEXT_COLUMNS, find_column, is_audio_file
+from hedgerow.corpus.names import (
+    AUDIO_COLUMNS,
+    ID_COLUMNS,
+    TEXT_COLUMNS,
+    find_column,
+    is_audio_file,
+    is_checksum,
+)
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 
@@ -25,31 +32,57 @@ _STM = re.compile(
 _NOT_SPEECH = "ignore_time_segment_in_scoring"
 
 
-def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
-    """Whether these first lines each give the stem of a clip, and its words."""
+def _entries(lines: list[str]) -> list[re.Match[str]]:
     entries = [match for line in lines if (match := _ENTRY.fullmatch(line))]
     if not entries or is_audio_file(entries[0][1]) or re.match(r"\s*\S+?\s*[|,;]", entries[0][0]):
+        return []
+    return entries
+
+
+def _has_header(lines: list[str]) -> bool:
+    return bool(find_column(lines[0].split("\t"), (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS)))
+
+
+def _have_words(entries: list[re.Match[str]]) -> bool:
+    return 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries)
+
+
+def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
+    """Whether these first lines each give the stem of a clip, and its words."""
+    if not (entries := _entries(lines)):
         return False
     keys = {entry[1] for entry in entries}
     is_named = _LIST_NAME.search(path.name)
     if is_named and _LIBRI_ID.fullmatch(entries[0][1]):
         return True  # LibriSpeech's ids, even if the audio is not here
-    if find_column(lines[0].split("\t"), (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS)):
+    if _has_header(lines):
         return False
     if is_named:
         return any(map(Finder([path.parent], path, reading).knows, keys))
-    has_words = 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries)
-    clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0]) if has_words else ()
-    if any(tree.stem(clip) in keys for clip in clips):
-        return True
-    # Its clips may lie elsewhere, as those of YODAS do. Prose has no such keys, and is spared a search of every tar.
-    is_text = has_words or (
+    clips = (
+        filter(is_audio_file, tree.listing(path.parent, reading.options)[0]) if _have_words(entries) else ()
+    )
+    return any(tree.stem(clip) in keys for clip in clips)
+
+
+def far_clips(path: Path, reading: Reading) -> set[str]:
+    """The first keys of a file of no other format, if it lists the words of clips that lie elsewhere, as in YODAS."""
+    try:
+        with text.reading_of(path):
+            lines = [] if reading.keys or reading.options.header else text.head(path, reading.options, 50)
+    except InvalidInput:
+        return set()
+    if not (entries := _entries(lines)) or _has_header(lines) or is_checksum(lines[0]):
+        return set()
+    keys = {entry[1] for entry in entries}
+    is_text = _have_words(entries) or (
         _LIST_NAME.match(path.absolute().parent.name) and any(each[2] for each in entries)
     )
+    # Prose has no such keys, and is spared a search of every tar.
     if not is_text or len(keys) < len(entries) or not all(re.search(r"\d|\w[-_]\w", key) for key in keys):
-        return False
+        return set()
     knows = Finder([path.parent], path, reading).knows
-    return not knows(tree.stem(path.stem)) and 2 * sum(map(knows, keys)) > len(keys)
+    return keys if not knows(tree.stem(path.stem)) and 2 * sum(map(knows, keys)) > len(keys) else set()
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:

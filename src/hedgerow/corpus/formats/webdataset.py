@@ -12,6 +12,7 @@ from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, BadRow, Item, Opaque, Problem, Reading, Row, Unreadable, take_id
 from hedgerow.corpus.names import is_audio_file
+from hedgerow.corpus.packing import POINTER, is_pointer
 from hedgerow.corpus.stamp import Stamp
 
 _NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]+)", re.S)
@@ -116,6 +117,8 @@ def _exported(stamp: Stamp, fields: dict[str, Member], number: int, tar: Tar, re
 def add_field(record: dict[str, Any], field: str, data: bytes) -> None:
     """Text fields are decoded, a `json` object gives a column for each key, and the rest stay bytes."""
     try:
+        if is_pointer(data):
+            raise ValueError(f"it is {POINTER}")
         if field == "json":
             value = text.parse_json(text.decode(data))
             columns = value if isinstance(value, dict) else {field: value}
