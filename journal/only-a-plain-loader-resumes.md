@@ -19,7 +19,7 @@ The inputs of the deleted tests are the tables in `tests/pytorch/loader_shapes.p
 
 - **Two things that looked like proofs had to stay.** A `MapDataset` notes its pass, or a loader that hides it is taken for other data. Samplers are told their epoch before a resumed pass, since workers draw their indexes at once.
 - **A mark on the loader is lost on several ranks,** where Lightning makes the loader anew with another sampler. The callback carries it over. Marking the dataset instead would have unchecked its other loaders too.
-- **A pass that outlasts an epoch is a state,** though it has no `state_dict`. See the next section.
+- **A pass that outlasts an epoch is a state,** though it has no `state_dict`. See the next section. So is the `state_dict` of a sampler or dataset inside the loader, which Lightning never restores.
 - **Several workers that each make their own batches give no place.** That was refused only if the resumed loader had them too. The checkpoint now records it.
 - **torchdata's count is dropped as it is loaded,** and not as it is saved. The checkpoint may be another loader's.
 - **`unchecked` first checked nothing.** With torchdata 0.11, a sampler's state from an epoch's last step then emptied the next epoch. An epoch with no step needs no guess, so that is still refused.
@@ -32,9 +32,9 @@ A wrapper that kept its pass, as under `limit_train_batches`, showed only when a
 | --- | --- |
 | Refuse every wrapper under a limit | Not built. A wrapper with a length of its own needs no limit, and most wrappers under one are right. |
 | Require that each pass was read to its end | Not built. Lightning never asks a loader with a length for its end, and a limit leaves every pass unfinished. |
-| Drop Lightning's iterators after the last step, and record whether a pass is still open (chosen) | Of 13 loaders that may keep a pass, all are refused. Nine that begin anew resume exactly. |
+| Drop Lightning's iterators after the last step, and record whether a pass is still open (chosen) | Of 16 loaders that may keep a pass, all are refused. Nine that begin anew resume exactly. |
 
-A pass is open while it has items left and something refers to it. Workers count their wrappers' passes in shared memory, and the rank counts what it took from them, since they read ahead.
+A pass is open while it has items left and something refers to it. So is any unfinished iterator that the loader refers to, such as a sampler's: with only our own passes counted, an endless sampler began again unrefused. Workers count their wrappers' passes in shared memory, and the rank counts what it took from them, since they read ahead.
 If a limit cut the epoch and no pass was open, the rest is in a buffer that may be kept, so that is refused too. So is a wrapper whose checkpoint has no record, as those of 0.8.0.
 It needlessly refuses a wrapper under a limit that reads everything at once, or refers to its pass until the next, or has persistent workers. `unchecked` resumes those.
 
@@ -48,3 +48,6 @@ A `seek` served one pass, and the next began the epoch again. So a look at one b
 | Refuse the next pass until a new `seek` (chosen) | The guide's loop seeks before every epoch, so it is unchanged. |
 
 Copies and forks of the dataset inherit the refusal. Accelerate's own count of passes is no new `seek`: after a look it announced epoch 0. A place that a Lightning trainer took needs none, since the trainer keeps it.
+
+Accelerate's count starts at 0 in each process. So `seek(5)`, a look and a loop over a prepared loader trained on epoch 0, as did its usual resume by `skip_first_batches`.
+The count is now refused once it has differed from the program's epoch, and under a skip whose epoch the program did not name. Ignoring it instead would silently give one order to every epoch of a program that relies on it.

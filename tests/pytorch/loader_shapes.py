@@ -1,7 +1,7 @@
 """Training loaders that are not plain. Each takes a pin of 16 rows, and the epoch and steps that the program saved."""
 
 import random
-from itertools import count, islice
+from itertools import count, cycle, islice
 from types import SimpleNamespace
 
 import torch
@@ -241,6 +241,13 @@ class Late(StatefulLoader):
         return {"given": max(self.given - 1, 0)}
 
 
+class Declared(Wrapper):
+    """Lightning restores the state of no dataset or sampler."""
+
+    def load_state_dict(self, state):
+        raise AssertionError
+
+
 def with_a_state(dataset):
     dataset.state_dict = dict
     return dataset
@@ -274,6 +281,8 @@ STATEFUL = COUNTED | {
         Through(zipped, COUNTED["drawn"](pin), COUNTED["in order"](pin)), None
     ),
     "dataset's own state": lambda pin, *_: StatefulLoader(with_a_state(stream(pin)), None),
+    "state of a dataset": lambda pin, *_: DataLoader(Declared(stream(pin)), None),
+    "state of a sampler": lambda pin, *_: DataLoader(rows(pin), 2, sampler=Declared(range(ROWS))),
     "weighted": lambda pin, *_: StatefulLoader(
         rows(pin), 2, sampler=WeightedRandomSampler([1] * ROWS, ROWS, False, seeded())
     ),
@@ -344,6 +353,9 @@ KEEPING = {
     "kept sampler": (lambda pin: Kept(DataLoader(rows(pin), 2)), 2),
     "kept buffer": (lambda pin: Kept(Through(list, stream(pin))), 2),
     "buffer that may be kept": (lambda pin: STATELESS["eager sampler"](pin), 2),
+    "sampler": (lambda pin: DataLoader(rows(pin), 1, sampler=Sliced(cycle(range(ROWS)))), None),
+    "buffer beside another": (lambda pin: [Kept(Through(list, stream(pin))), stream(pin)], 2),
+    "rows beside another": (lambda pin: [read(pin, range(ROWS)), stream(pin)], 2),
     "own length": (lambda pin: Sliced(stream(pin)), None),
     "endless": (lambda pin: Sliced(Through(endless, moved(pin, 0, 0, max_duration=2))), None),
     "in a worker": (lambda pin: lasting(Sliced(stream(pin))), None),

@@ -108,6 +108,15 @@ def test_so_it_is_from_a_checkpoint_that_is_saved_after_the_fit(pin, path, name,
         steps()
 
 
+def test_so_it_is_from_the_start_of_the_next_epochs_first_step(pin, path):
+    def steps(*saving):
+        return test_lightning_defaults.fit(lambda: KEEPING["kept"][0](pin), *saving, limit_train_batches=2)
+
+    assert len(steps(path, ("on_train_batch_start", 2))) == 2
+    with pytest.raises(hedgerow.InvalidInput, match="outlasts an epoch"):
+        steps(path)
+
+
 @pytest.mark.parametrize("name", RENEWING)
 def test_one_whose_passes_end_or_are_closed_resumes(pin, path, name):
     make, limit = RENEWING[name]

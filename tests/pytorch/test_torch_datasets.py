@@ -252,6 +252,27 @@ def test_accelerate_counts_epochs_unless_the_program_does(pin):
     assert [[batch["n"].tolist() for batch in loader] for _ in range(2)] == epochs[1:3]
 
 
+def test_accelerates_count_is_refused_where_it_may_not_be_the_epoch(pin):
+    def steps(loader):
+        return [batch["n"].tolist() for batch in loader]
+
+    accelerate = pytest.importorskip("accelerate.data_loader")
+    dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)
+    epochs = [dataset.set_epoch(epoch) or numbers(dataset) for epoch in range(4)]
+    loader = accelerate.prepare_data_loader(DataLoader(dataset, batch_size=None))
+    assert "counts passes from 0" in refusal(loader)
+    dataset.set_epoch(1)
+    assert steps(loader) == epochs[1]
+    assert "set_epoch(epoch) on the prepared loader" in refusal(loader)
+    dataset.set_epoch(0)
+    loader.set_epoch(2)
+    assert steps(accelerate.skip_first_batches(loader, 5)) == epochs[2][5:]
+    assert "counts passes from 0" in refusal(accelerate.skip_first_batches(loader, 5))
+    dataset.set_epoch(1, start=5)
+    loader.set_epoch(1)
+    assert steps(loader) == epochs[1][5:]
+
+
 @pytest.mark.parametrize("own", [{}, {"batch_size": 10}, {"batch_size": 10, "even": True, "shard": (1, 2)}])
 def test_a_loader_has_its_exact_length(pin, own):
     dataset = IterableDataset(pin, ["n"], **own)

@@ -3,7 +3,11 @@
 import math
 import weakref
 from collections.abc import Callable, Iterator
+from itertools import cycle
+from types import GeneratorType
 from typing import Any
+
+from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from hedgerow.client.reading.failing import StaysFailed
 
@@ -32,6 +36,10 @@ class Items(StaysFailed[Any]):
             self.close_once()
 
 
+PASSES = Items, _BaseDataLoaderIter
+"""These know whether they are open, whatever iterators they refer to."""
+
+
 def length(loader: Any) -> float:
     try:
         return len(loader)
@@ -40,9 +48,13 @@ def length(loader: Any) -> float:
 
 
 def is_open(iterator: Any) -> bool:
-    """For a dataset's `Items`, or the iterator of a `DataLoader`."""
-    if isinstance(iterator, Items):
-        return iterator.close_once.alive
+    """It is false for any object but an iterator that has a place of its own."""
+    if (kind := type(iterator)) is Items:
+        return bool(iterator.close_once.alive)
+    if kind is GeneratorType:
+        return iterator.gi_frame is not None
+    if not issubclass(kind, _BaseDataLoaderIter):
+        return kind is cycle or (hasattr(kind, "__length_hint__") and iterator.__length_hint__() > 0)
     if not hasattr(iterator, "_hedgerow_loader"):
         return bool(iterator._num_yielded < length(iterator))
     has_tasks = iterator._rcvd_idx < iterator._send_idx
