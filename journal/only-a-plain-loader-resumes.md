@@ -23,6 +23,7 @@ The inputs of the deleted tests are the tables in `tests/pytorch/loader_shapes.p
 - **Several workers that each make their own batches give no place.** That was refused only if the resumed loader had them too. The checkpoint now records it.
 - **torchdata's count is dropped as it is loaded,** and not as it is saved. The checkpoint may be another loader's.
 - **`unchecked` first checked nothing.** With torchdata 0.11, a sampler's state from an epoch's last step then emptied the next epoch. An epoch with no step needs no guess, so that is still refused.
+- **A refusal could be saved away.** A callback that saves on any exception wrote Lightning's counts, which had moved to the epoch's end, and the next try skipped the rest of it. Such a checkpoint now keeps the place that was loaded.
 
 ## A pass that outlasts its epoch
 

@@ -269,6 +269,22 @@ def test_a_checkpoint_names_all_that_decides_the_sequence(store, tmp_path, chang
     assert first + fit(before, tmp_path / "c") == fit(before)
 
 
+@pytest.mark.parametrize(("size", "ranks"), [(1, 1), (6, 1), (2, 2)])
+def test_a_checkpoint_that_is_saved_at_a_refusal_keeps_the_place(pin, tmp_path, size, ranks):
+    class Saving(lightning.Callback):
+        def on_exception(self, trainer, *_):
+            trainer.save_checkpoint(path)
+
+    def reading(size):
+        return lambda *_: DataLoader(IterableDataset(pin, ["n"], shuffle=0, batch_size=size), None)
+
+    first = fit(reading(2), path := tmp_path / "c", 3)
+    for _ in range(2):
+        with pytest.raises(hedgerow.InvalidInput):
+            fit(reading(size), path, rank=(0, ranks), callbacks=[Saving()])
+    assert first + fit(reading(2), path) == fit(reading(2))
+
+
 def test_each_rank_may_have_its_own_filter(pin, tmp_path):
     def reading(where):
         return lambda *_: IterableDataset(pin, ["n"], where=where, shard=(0, 1), batch_size=2)
