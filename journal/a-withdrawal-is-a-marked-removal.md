@@ -45,8 +45,22 @@ Now each one stores a withdrawal with no content, and a revert is refused for an
 
 The cost is 43 bytes in the cell for each repeat, and a cell is stored whole. Removing the same 10,000 ids stored 1.3 MB the first time and 19 MB the 41st, in 0.2 and 0.3 s of CPU.
 
+## A repeat stores only itself
+
+At that rate a list that is removed daily for a year would store some 30 GB for 10,000 ids. Since format 6, a revision that only withdraws an id that was gone already links to the one before it, whether a `remove` or its merge makes it.
+
+| option | why not |
+| --- | --- |
+| A coded column of the shared withdrawals | It saves little once the list grows. |
+| Notes beside the cell, as in format 4 | A merge would store them in the cell again. |
+| Link every revision of a row, as values do | Each correction would lengthen every later read of its cell, to save little. |
+| Read a chain as one step for each link, as for values | Reasoned only: a list that grows gives chains of each length, and each step makes a new cell, so the work is cubic in the days. |
+
+One operation's withdrawals have one name, so the ids that the same lists named have gained the same bytes. A read follows the links, puts each distinct set together once, and hands the rules one more step. A cell that needs facts of an earlier format, or a renewal, is stored whole, since the link would lose those.
+
+FIGURES
+
 ## What is left open
 
-- A list that is removed daily for a year would store some 30 GB for 10,000 ids. Three fixes were weighed, and none built. Links, as values have, need a new format. A coded column of the shared withdrawals saves little once the list grows.
-  Notes beside the cell, as in format 4, are ignored by 0.7.0, which may still write to the store, and a merge would store them in the cell again.
+- Each repeat still reads all the earlier withdrawals of its ids.
 - A row that format 4 imported after a removal counts as restored. Its side knew of the removal, and a merge of it into a protected branch takes the right to replace.

@@ -37,5 +37,5 @@ If both kinds have notices, the removal waits. When neither did, each new notice
 
 ## What is left open
 
-- A removal that lands just after a write which the index did not show as its rival can count as the earlier. The merge is then a `Conflict`, and loses nothing.
-- While a slow removal has its notice up, [the writes that have met a removal](bugs/slow_removal_holds_up_every_write.md) wait, for about two of its tries, or 3 s if it dies. That takes three rival writes in a row.
+- A removal that lands just after a write which the index did not show as its rival can count as the earlier. The merge is then a `Conflict`, and loses nothing. That is no wrong answer: the two calls overlapped, and the conflict is what the order "removal, then write" gives. `test_so_does_one_from_a_corrected_row` asks for the other order, and stays an expected failure.
+- While a slow removal has its notice up, [the writes that have met a removal which is under way](bugs/slow_removal_holds_up_every_write.md) wait, for about two of its tries, or 3 s if it dies. That takes three rival writes in a row.

@@ -171,11 +171,27 @@ def test_many_ids_are_ruled_on_together(store, n, fork, main):
     assert main.import_rows({"id": many}, restore=True).added == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each one stores all the earlier ones again")
-def test_removing_the_same_ids_again_stores_no_more_each_time(tmp_path):
-    many, sizes = [f"s{number}" for number in range(1000)], []
-    (main := hedgerow.connect(tmp_path).create_branch("main")).import_rows({"id": many})
-    for _ in range(12):
-        main.remove(many)
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_removing_the_same_ids_again_stores_no_more_each_time(tmp_path, is_merged):
+    store, many, sizes = hedgerow.connect(tmp_path), [f"s{number}" for number in range(1000)], []
+    (main := store.create_branch("main")).import_rows({"id": many})
+    for day in range(12):
+        (store.create_branch(f"day{day}", "main") if is_merged else main).remove(many)
+        if is_merged:
+            store.merge(f"day{day}", "main")
         sizes.append(sum(each.stat().st_size for each in (tmp_path / "objects").rglob("*") if each.is_file()))
     assert sizes[-1] - sizes[-2] <= 1.5 * (sizes[2] - sizes[1])
+
+
+def test_each_removal_of_a_list_that_grows_keeps_its_ids_out(store, n, main, fork):
+    many = [f"s{number}" for number in range(120)]
+    main.import_rows({"id": many})
+    removals = [main.remove(many[: 30 * day]) for day in range(1, 4)]
+    fork(n.job).import_rows({"id": many[:90]}, restore=True)
+    removals.append(main.remove(many[30:]))
+    with pytest.raises(Conflict, match="withdrawn on one side") as refusal:
+        store.merge(n.job, n.main)
+    assert refusal.value.total == 60
+    with pytest.raises(Conflict, match="withdrawn since"):
+        store.revert(removals[0].id, n.main)
+    assert [store.revert(each.id, n.main).added for each in removals[::-1]] == [30] * 4

@@ -47,18 +47,23 @@ class Race:
             return await self.history.do(messages.Remove, "trunk", data=X, on=on)
         return await self.history.do(messages.Detach, "trunk", "p", None, False, data=X, on=on)
 
-    async def run(self, slow, quick):
-        """The slow one stops just before it lands, until the quick one has been answered."""
-        stopped, answered = asyncio.Event(), asyncio.Event()
+    async def stop(self, slow, on, answered):
+        """The task of an operation that has stopped just before it lands, until an event is set."""
+        stopped = asyncio.Event()
 
         async def stop(method, *args):
             if method == "commit" and any(key.startswith(records.OP) for key in args[1]):
                 stopped.set()
                 await answered.wait()
 
-        self.processes[0].before_call = stop
-        task = asyncio.create_task(slow(self.processes[0]))
+        on.before_call = stop
+        task = asyncio.create_task(slow(on))
         await stopped.wait()
+        return task
+
+    async def run(self, slow, quick):
+        """The slow one stops until the quick one has been answered."""
+        task = await self.stop(slow, self.processes[0], answered := asyncio.Event())
         assert isinstance(await quick(self.processes[1]), Commit)
         answered.set()
         assert isinstance(await task, Commit)
@@ -89,7 +94,11 @@ def test_a_removal_that_lands_after_a_write_suppresses_it(what, guesses):
     simulate(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="the write does not meet that removal")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AttributeError,
+    reason="the write does not meet that removal, so the merge is a needless conflict",
+)
 def test_so_does_one_from_a_corrected_row():
     test_a_removal_that_lands_after_a_write_suppresses_it("value of a corrected row", False)
 
@@ -202,7 +211,7 @@ def test_the_notice_of_a_process_that_died_holds_up_the_other_kind_briefly(key, 
     async def story(world):
         race = await Race.begin(world, "row", False)
         if key == records.LAST_REMOVAL:
-            await race.remove(race.processes[1])
+            await race.stop(race.remove, race.processes[1], asyncio.Event())
         notice = Notice("dead", records.LEASE + "dead", 10**4)
         world.refs.commit({}, {key: records.encode(notice), notice.lease: b"\0" if has_lease else None})
         other = race.write if key == records.LAST_REMOVAL else race.remove
@@ -241,7 +250,6 @@ def test_a_slow_removal_holds_up_no_write_that_meets_no_removal(guesses):
     simulate(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a notice does not say which rows it is about")
 def test_nor_one_that_meets_the_removal_of_another_row():
     async def story(world):
         race = await Race.begin(world, "row", False)
@@ -257,8 +265,6 @@ def test_nor_one_that_meets_the_removal_of_another_row():
             await history.add(name, {"y": 1}, on=quick)
             waits.append(world.loop.now - began)
             await asyncio.sleep(0.5)
-        if not isinstance(outcome := removing.result(), Commit):
-            pytest.fail(repr(outcome))
-        assert max(waits) <= 4
+        assert isinstance(removing.result(), Commit) and max(waits) < 0.5
 
     simulate(0, story)

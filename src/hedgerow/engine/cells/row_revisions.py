@@ -3,6 +3,9 @@
 Keys belong to an id with a given payload and place in it, and are stored for one address of such a row: its *anchor*.
 A row that is held is its own anchor. A revision lists the anchors of all the payloads that its id has had, so that keys
 which arrive for a row that is gone have a home, and can return with it.
+
+A revision holds its whole cell, unless it only withdraws an id that was gone already. Then it links to the revision
+before it and holds just that withdrawal, so a list of ids that is removed every day stores no more each time.
 """
 
 from collections.abc import Mapping
@@ -24,7 +27,7 @@ from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
 from hedgerow.format import payloads as large
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct, grouped
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
 
@@ -32,6 +35,7 @@ Anchors: TypeAlias = dict[bytes, int]
 """By the name of the payload, with the place in it."""
 _COLUMNS = dict.fromkeys((CELL, "names", "removals", "past"), pa.binary())
 """Format 2 wrote the last three in place of the first."""
+_LINK = "\tlink"
 NO_PAYLOAD: bytes = values.value_names(pa.nulls(1))[0].as_py()
 _ANCHOR_BYTES = NAME_BYTES + 8
 _LAST_PLACELESS_FORMAT = 4
@@ -47,12 +51,54 @@ class RowRevisions(NamedTuple):
 async def read(engine: Engine, found: Found) -> RowRevisions:
     segments = engine.segments
     contents, payloads = await names_at(segments, found.rows)
-    stored = await segments.take(found.revisions, _COLUMNS)
-    inputs = [Input("time", pa.array(await engine.times.of(side >> POSITION_BITS))) for side in found]
+    stored = await segments.take(found.revisions, _COLUMNS | {_LINK: pa.int64()})
+    revisions, added = found.revisions, list[Step]()
+    if len(linked := np.flatnonzero(stored.pop(_LINK).fill_null(0).to_numpy())):
+        revisions = revisions.copy()
+        revisions[linked], cells = await _follow(engine, revisions[linked])
+        stored, added = await segments.take(revisions, _COLUMNS), [adding(linked, cells)]
+    sides = found.rows, revisions
+    inputs = [Input("time", pa.array(await engine.times.of(side >> POSITION_BITS))) for side in sides]
     inputs += Input("name", contents), Input("cell", stored.pop(CELL))
     inputs += (Input("legacy", column) for column in stored.values())
-    steps = [Step(np.arange(len(contents)), inputs, _cell)]
+    steps = [Step(np.arange(len(contents)), inputs, _cell), *added]
     return RowRevisions(steps, payloads.to_pylist(), await _anchors(segments, found, payloads))
+
+
+async def _follow(engine: Engine, revisions: I64) -> tuple[I64, pa.Array]:
+    """The whole revisions that these lead back to, and an encoded cell with all that was added to each.
+
+    Ids that were named by the same removals have the same additions, so each set is put together once.
+    """
+    revisions, at = revisions.copy(), np.arange(len(revisions))
+    labels, sets = np.zeros_like(at), [list[Cell]()]
+    while len(at):
+        cells, link = (
+            await engine.segments.take(revisions[at], {CELL: pa.binary(), _LINK: pa.int64()})
+        ).values()
+        links = link.fill_null(0).to_numpy()
+        at, cells, links = at[links != 0], cells.filter(links != 0), links[links != 0]
+        times, kinds = await engine.times.of(revisions[at] >> POSITION_BITS), cells.dictionary_encode()
+        for time, same_time in grouped(times):
+            for kind, same in grouped(kinds.indices.to_numpy()[same_time]):
+                addition, own = stored_cells.decode(kinds.dictionary[kind].as_py(), time), at[same_time[same]]
+                earlier, which = np.unique(labels[own], return_inverse=True)
+                labels[own] = len(sets) + which
+                sets += [[*sets[label], addition] for label in earlier.tolist()]
+        revisions[at] = links
+    used, which = np.unique(labels, return_inverse=True)
+    return revisions, pa.array([_joined(sets[label]) for label in used.tolist()], pa.binary()).take(which)
+
+
+def _joined(additions: list[Cell]) -> bytes:
+    """The latest come first, and prevail."""
+    removals = {name: removal for each in additions[::-1] for name, removal in each.removals.items()}
+    return stored_cells.encode(Cell({}, removals, frozenset().union(*(each.past for each in additions))))
+
+
+def adding(at: I64, cells: pa.Array) -> Step:
+    """The step that adds these encoded cells, whose times are all given."""
+    return Step(at, [Input("cell", cells)], lambda cell, _, encoded: stored_cells.decode(encoded, 0, cell))
 
 
 def offered(columns: Mapping[str, pa.Array]) -> RowRevisions:
@@ -79,7 +125,7 @@ def _cell(
     return Cell.first(content, written)
 
 
-def columns(cells: list[bytes], anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
+def columns(cells: list[bytes], anchors: list[Anchors], links: I64, at: I64) -> dict[str, pa.Array]:
     encoded = {
         CELL: [cells[i] for i in at.tolist()],
         "anchors": [
@@ -87,7 +133,8 @@ def columns(cells: list[bytes], anchors: list[Anchors], at: I64) -> dict[str, pa
             for i in at.tolist()
         ],
     }
-    return {name: values.canonical(pa.array(column, pa.binary())) for name, column in encoded.items()}
+    found = {name: values.canonical(pa.array(column, pa.binary())) for name, column in encoded.items()}
+    return found | {_LINK: pa.array(links[at])} if links[at].any() else found
 
 
 async def names_at(segments: Segments, rows: I64, with_places: bool = True) -> tuple[pa.Array, pa.Array]:

@@ -68,13 +68,6 @@ async def beyond(ones: list[Step], others: list[Step], count: int) -> tuple[Mask
     return has_more != 0, pa.array(cells, pa.binary())
 
 
-def adding(cells: pa.Array) -> Step:
-    """The step that adds to each cell what `beyond` found."""
-    return Step(
-        np.arange(len(cells)), [Input("cell", cells)], lambda cell, _, it: stored_cells.decode(it, 0, cell)
-    )
-
-
 def renewing(at: I64) -> Step:
     """The step that withdraws these ids anew."""
     return Step(at, [], partial(_withdraw_again, os.urandom(NAME_BYTES), stored_cells.NOW))

@@ -3,7 +3,7 @@
 A commit's time is its last segment, so it must not land after a commit of the other kind that has a later one. Each
 removal changes one key as it lands. A write lands only if that key is as it was before its last segment was appended.
 Otherwise it appends one more, which has nothing but its place. Another key does the same for removals. Writes are many,
-so only those change it that have met a removal which their branch lacks.
+so only those change it that have met a removal of their own cells which is still under way.
 
 One that is overtaken again and again leaves a notice in the key that the other kind watches, and those wait for it.
 Writes that would change no key cannot overtake it, and go on.
@@ -18,9 +18,11 @@ import pyarrow as pa
 from hedgerow.engine.coordination.lease import SILENCE_SECONDS
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.notices import WATCH_SECONDS, Notice, outlast
-from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.operations.operation import Attempt, outcomes
 from hedgerow.format.claims import Claims, claim_ids
 from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE, decode, encode
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Lost
 from hedgerow.storage.refs import Entry
 
 Kind: TypeAlias = Literal["write", "removal"]
@@ -92,10 +94,20 @@ class LandingOrder:
         if self.kind == "removal" or self._holds_back:
             return (self._own,)
         rivals = await self._engine.log.get(sorted(unseen_rivals))
-        self._has_met_removal = any(each.may_remove for each in rivals.values())
+        self._has_met_removal = await self._are_under_way(
+            [each for each in rivals.values() if each.may_remove]
+        )
         if self._has_met_removal:
             await self.revision()
         return (self._own,) * self._has_met_removal
+
+    async def _are_under_way(self, removals: list[Segment]) -> bool:
+        """One that has its answer cannot land after this draft."""
+        try:
+            op_ids = sorted({each.op_id for each in await self._engine.segments.headers(removals)})
+        except Lost:  # One is garbage, and was collected meanwhile.
+            return True
+        return bool(op_ids) and any(each is None for each in await outcomes(self._engine, op_ids))
 
     async def is_overtaken(self, written: Collection[int]) -> bool:
         """Ask after a proposal has failed. A folder's queue is in this process, and has just read the key."""

@@ -46,6 +46,7 @@ from hedgerow.format.claims import (
     Matches,
     distinct,
     grouped,
+    joined,
     run_starts,
 )
 from hedgerow.format.records import ROW_PRODUCER
@@ -259,6 +260,7 @@ class _Decision(NamedTuple):
     is_changed: Mask
     payloads: list[bytes | None]
     """The name of each offered row's payload."""
+    links: I64
 
 
 async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _Decision:
@@ -271,7 +273,7 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
     else:
         there = row_revisions.offered(arrays(offer.table))
     if offer.cells is not None:
-        there = there._replace(steps=[*there.steps, withdrawals.adding(offer.cells)])
+        there = there._replace(steps=[*there.steps, row_revisions.adding(np.arange(len(known)), offer.cells)])
     sides, offered_rows = [here.steps, there.steps], offer.stored.rows if offer.table is None else offer.table
     for version in draft.target, *(whole for whole, _ in past.recalled):
         sides[0] = await _with_old_facts(draft, version, sides[0], ours, offer.claims, offered_rows)
@@ -283,7 +285,12 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         ):
             sides[side] = [*sides[side], withdrawals.renewing(at)]
     is_merged = await _are_merged(draft, offer, policy, here, there)
-    ruling = partial(rulings.rule, policy=policy, is_merged=is_merged, is_copied=draft.is_copied)
+    # A link would lose what is not stored with our revision.
+    may_link = (ours.rows == 0) & (ours.revisions != 0)
+    may_link[joined(step.at for step in sides[0][len(here.steps) :])] = False
+    ruling = partial(
+        rulings.rule, policy=policy, is_merged=is_merged, is_copied=draft.is_copied, may_link=may_link
+    )
     ruled = await copied_removals.rule(draft, RowCells(draft.engine, offer.claims), sides, len(known), ruling)
     for _, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         ruled.takes_theirs[at] |= ruled.keeps_ours[at]
@@ -314,7 +321,9 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         news = await suppressed.news(draft, sides[0], sides[1], is_out & ~is_old, stored)
         draft.suppress(ROW, offer.stored.rows[news])
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
-    return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
+    return _Decision(
+        ruled, anchors, is_changed & ~is_refused, there.payloads, ours.revisions * ruled.is_linked
+    )
 
 
 async def _with_old_facts(
@@ -416,7 +425,7 @@ async def _store(draft: Draft, rows: pa.Table, claims: Claims) -> I64:
 
 async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision: _Decision) -> None:
     """Store the new revisions, and let go of the rows that they supersede."""
-    ruling, anchors, is_changed, payloads = decision
+    ruling, anchors, is_changed, payloads, links = decision
     if not len(changed := np.flatnonzero(is_changed)):
         return
     leaves = is_changed & (ours != 0) & ~ruling.keeps_ours
@@ -440,7 +449,7 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
         draft.lost.update(
             dict.fromkeys(await draft.engine.segments.row_columns(segment), len(groups[number]))
         )
-    columns = row_revisions.columns(ruling.encoded, anchors, changed)
+    columns = row_revisions.columns(ruling.encoded, anchors, links, changed)
     await draft.keep(await draft.stage(ROW_PRODUCER, columns, columns, claims.take(changed)))
 
 

@@ -31,7 +31,7 @@ from hedgerow.format.claims import I64, Mask, grouped
 WORK_BYTES = 1 << 13
 """Ruling on a cell that is like no other takes about as long as other work on this many bytes."""
 _REFUSALS: tuple[Refusal, ...] = get_args(Refusal)
-_FACTS = 8
+_FACTS = 9
 Work: TypeAlias = Callable[[Cell, Cell, Namer], tuple[int, bytes]]
 
 
@@ -62,6 +62,8 @@ class Rulings(NamedTuple):
     """Whether other content stands in place of theirs."""
     meets_copy: Mask
     """Whether a merge must find out if it `is_late`: one side's content meets the other's copied removal."""
+    is_linked: Mask
+    """Whether only what the result adds to ours is encoded."""
 
 
 def are_equal(ones: pa.Array, others: pa.Array) -> Mask:
@@ -83,12 +85,19 @@ def rule(
     is_untyped: bool = False,
     is_copied: bool = False,
     is_late: Mask | None = None,
+    may_link: Mask | None = None,
 ) -> Rulings:
-    """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
+    """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded.
+
+    So it is where it `may_link`, and only withdraws an id that was gone already.
+    """
     outcomes, encoded = np.zeros(len(is_merged), np.int64), np.empty(len(is_merged), object)
     now = Occasion(NOW, os.urandom(NAME_BYTES), is_untyped=is_untyped, is_copied=is_copied)
-    for case, at in grouped(is_merged + 2 * (0 if is_late is None else is_late)):
-        work = partial(_rule_one, "merge" if case & 1 else policy, now._replace(is_late=case > 1), is_linked)
+    masks = is_merged, is_late, may_link
+    cases = np.sum([mask << bit for bit, mask in enumerate(masks) if mask is not None], axis=0)
+    for case, at in grouped(cases):
+        merges, late, links = (bool(case >> bit & 1) for bit in range(len(masks)))
+        work = partial(_rule_one, "merge" if merges else policy, now._replace(is_late=late), is_linked, links)
         outcomes[at], encoded[at] = for_each(work, ours, theirs, at, len(is_merged))
     refusals = {_REFUSALS[why - 1]: at for why, at in grouped(outcomes >> _FACTS) if why}
     refusals = dict(sorted(refusals.items(), key=lambda item: item[1][0]))
@@ -144,7 +153,7 @@ def _build(work: Work, sides: list[list[Step]], inputs: Sequence[Any], name: Nam
 
 
 def _rule_one(
-    policy: Policy, now: Occasion, is_linked: bool, mine: Cell, other: Cell, name: Namer
+    policy: Policy, now: Occasion, is_linked: bool, may_link: bool, mine: Cell, other: Cell, name: Namer
 ) -> tuple[int, bytes]:
     cell, offered, why = merge_rules.rule(mine, other, policy, now._replace(name=name)), other.content, 0
     meets_copy = False
@@ -155,6 +164,7 @@ def _rule_one(
         pairs = (mine, other), (other, mine)
         meets_copy = any(merge_rules.meets_copied_removal(*pair, both, name) for pair in pairs)
     content = cell.content
+    is_linked = is_linked or (may_link and _only_withdraws_again(mine, cell, name))
     keeps_ours = content is not None and merge_rules.are_equal(content, mine.content)
     outcome = (
         keeps_ours
@@ -165,5 +175,14 @@ def _rule_one(
         | (cell == other) << 5
         | (None not in (offered, content) and not merge_rules.are_equal(content, offered)) << 6
         | meets_copy << 7
+        | is_linked << 8
     )
     return why << _FACTS | outcome, stored_cells.encode(cell, mine if is_linked else EMPTY)
+
+
+def _only_withdraws_again(old: Cell, new: Cell, name: Namer) -> bool:
+    """One operation gives such withdrawals one name for all of its ids, so their cells all gain the same bytes."""
+    added = {each for each, removal in new.removals.items() if old.removals.get(each) != removal}
+    if not added or old.content or new.puts != old.puts or not added <= new.bare_withdrawals():
+        return False
+    return new.past == old.past or new.past - old.past <= set(map(name, added))
