@@ -16,7 +16,7 @@ from hedgerow.api.access import Permit
 from hedgerow.engine.cells import reruns
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.rules import merge_rules
-from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Occasion, are_equal
+from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Occasion, Removal, are_equal
 
 BRANCHES, IDS, KEYS, STEPS = "ABC", "ab", "jk", 70
 ROWS = {payload * 12 + note.encode() * 12: (payload, note) for payload in (b"P", b"Q") for note in "mn"}
@@ -125,9 +125,19 @@ class Both:
                 if not are_equal(before.get(p, EMPTY).content, after[p].content)
             }
             now = {place: self.cells[name][place].content for place in offers}
-            if all(
+            if not all(
                 are_equal(now[p], after[p].content) or are_equal(now[p], offers[p].content) for p in offers
             ):
+                return
+            taken = [p for p in offers if len(p) == 1 and not after[p].content]
+            for p in taken:  # It also offers the withdrawals that it takes back.
+                ended = {it: Removal(it, 0, True) for it in after[p].withdrawals() - before[p].withdrawals()}
+                offers[p] = Cell(Cell.first(offers[p].content, 0).puts, ended, EMPTY.past)
+            if ids := [p[0] for p in taken if merge_rules.is_withdrawn_since(self.cells[name][p], after[p])]:
+                with pytest.raises(hedgerow.Conflict, match="withdrawn since") as conflict:
+                    self.store.revert(commit, name)
+                assert sorted(conflict.value.cells["id"].to_pylist()) == sorted(ids)
+            else:
                 self.apply(name, offers, "undo", lambda: self.store.revert(commit, name))
 
     def merge(self, name):
