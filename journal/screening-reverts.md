@@ -31,6 +31,25 @@ A screen is worth it only if the source lacks more reverts than it has segments,
 - That a flag would do in the place of a depth. If one value is corrected and reverted again and again, each revert removes what the trunk has had before, so all are flagged.
 - That the depth could be found by asking each commit's cells. With 40 such reverts the test took 167 s. The search now goes by the states of the segments that the cell names, and took 6 s.
 
+## Figures
+
+A folder, on three cores of a busy machine. Each undo is of ten other rows. Cells have the ms of a merge of one new value, one new row and one corrected value: the median of nine in the process that made the store, and of three in new processes. The runs with none show how much the machine's load varied.
+
+| since the fork | warm | cold |
+| --- | --- | --- |
+| Nothing, the quickest and slowest of four runs | 1.3, 1.3, 1.3; 2.7, 2.3, 2.3 | 11, 15, 18; 20, 32, 33 |
+| 100 reverted corrections of values, without the screen, one merge each | 2,575, 2,579, 2,695 | 2,967, 2,739, 2,672 |
+| 100 reverted corrections of rows, likewise | 605, 590, 527 | 1,075, 1,337, 1,400 |
+| 1,000 reverted corrections of values | 3.9, 3.4, 7.1 | 17, 13, 19 |
+| 1,000 reverted corrections of rows | 2.8, 2.5, 5.0 | 13, 16, 132 |
+| 1,000 reverted imports | 2.5, 2.2, 4.3 | 44, 20, 27 |
+| 1,000 reverted removals | 4.6, 4.1, 7.5 | 18, 20, 20 |
+| 1,000 merged detaches | 5.0, 4.3, 6.6 | 19, 18, 24 |
+| 1,000 removals | 3.7, 2.7, 7.0 | 16, 11, 28 |
+
+The aim was twice the time after none. A new value or row is at about that, and a correction is at three times. That is a step, and no slope: after one removal a merge is planned, where it would have reused its write's plan. To keep that plan, a merge would have to prove again that its rows and types stand, which is a second planner. By the profile that would save 2 ms of a correction and little of the others, so it was not built.
+A new process on a folder also reads up to about a thousand segments that the index has yet to store, whatever wrote them. That took 0.3 s in some runs with 300 reverts.
+
 ## What still pays for each revert
 
 - A source whose own cells the target has corrected, detached or reverted, or one of whose merges was reverted.
