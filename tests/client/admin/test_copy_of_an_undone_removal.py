@@ -56,3 +56,32 @@ def test_a_store_that_never_had_the_withdrawal_does_not_end_it(tmp_path):
     third.copy("back", laptop)
     with pytest.raises(hedgerow.Conflict, match="withdrawn"):
         laptop.create_branch("work", "back").import_rows({"id": ["a"], "n": [2]})
+
+
+@pytest.mark.parametrize("is_subset", [False, True])
+@pytest.mark.parametrize("is_row_reverted", [False, True])
+def test_the_revert_of_a_merge_ends_no_withdrawal_that_came_by_another_route(
+    tmp_path, is_subset, is_row_reverted
+):
+    lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
+    (main := lab.create_branch("main")).import_rows({"id": ["other"]})
+    lab.pin("main", "v0")
+    main.import_rows({"id": ["a"]})
+    lab.pin("main", "v1")
+    main.remove(["a"])
+    lab.pin("main", "v2", where="id != ''" if is_subset else None)
+    for name in "v0", "v1", "v2":
+        lab.copy(name, laptop)
+    laptop.create_branch("work", "v1")
+    laptop.revert(laptop.merge("v2", "work").id, "work")
+    if is_row_reverted:
+        laptop.revert(next(laptop.log("v1", id="a")).id, "work")
+    laptop.pin("work", "back")
+    laptop.copy("back", lab)
+
+    is_left_out = is_subset or is_row_reverted
+    with nullcontext() if is_left_out else pytest.raises(hedgerow.Conflict, match="'a'"):
+        lab.merge("back", "main")
+    lab.merge("back", "main", prefer="into")
+    with pytest.raises(hedgerow.Conflict, match="withdrawn"):
+        main.import_rows({"id": ["a"], "n": [2]})

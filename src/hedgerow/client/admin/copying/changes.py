@@ -96,7 +96,8 @@ class Base(NamedTuple):
         replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         shared = (there & here) - dropped
         freed = known(pin, withdrawn(ours, shared - withdrawn(pin, shared, or_restored=True)))
-        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed)
+        dropped |= pasts.freed_apart(source, ours.id, pin.id, freed)
+        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed - dropped)
 
 
 def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:

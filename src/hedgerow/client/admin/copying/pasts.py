@@ -1,5 +1,6 @@
 """What a copy asks of history: which twins the pin grew from, and what subsets left out on the way."""
 
+from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from datetime import datetime
 
@@ -7,9 +8,10 @@ import pyarrow as pa
 
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.admin.copying.ids import NONE, Ids, known
+from hedgerow.client.admin.copying.ids import NONE, Ids, known, withdrawn
 from hedgerow.client.admin.copying.twins import Twin
 from hedgerow.client.store import Store
+from hedgerow.errors import NotFound
 
 
 class Past:
@@ -100,6 +102,34 @@ def _ways(store: Store, pin: str, ids: Ids, is_end: Callable[[Commit], bool]) ->
             other = passing.setdefault(parent, here)
             if other is not here and len(other) < len(ids):
                 passing[parent] = here if len(here) == len(ids) else other | here
+
+
+def freed_apart(store: Store, base: str, pin: str, ids: Ids) -> Ids:
+    """Those whose withdrawals ended by the revert of a merge that the base lacks.
+
+    The base has such a withdrawal by another route, for which the revert does not speak. A copy must not end it.
+    """
+    found, past = NONE, Past(store, base)
+
+    def note_and_stop(commit: Commit) -> bool:
+        nonlocal found
+        if past.has(commit):
+            return True
+        if commit.reverted and _may_be_a_merge_outside(past, store, commit.reverted):
+            before, after = store.snapshot(commit.parents[0]), store.snapshot(commit.id)
+            found |= withdrawn(before, ids) - withdrawn(after, ids)
+        return False
+
+    deque(_ways(store, pin, ids, note_and_stop) if ids else (), 0)
+    return found
+
+
+def _may_be_a_merge_outside(past: Past, store: Store, commit_id: str) -> bool:
+    try:
+        commit = commit_at(store, commit_id)
+    except NotFound:  # A revert does not keep what it reverted.
+        return True
+    return len(commit.parents) > 1 and not past.has(commit)
 
 
 def restored(store: Store, base: str, pin: str, ids: Ids, column: str = "") -> Ids:
