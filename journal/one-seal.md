@@ -11,7 +11,7 @@ The two tests demanded opposite dates from the same clocks: one field was both t
 | **One seal for every question. A stamp orders, and `time` dates** | Chosen. Polls and the disk's clock are deleted. |
 
 - `time` is the stamp unless the writer's clock was over 2 s behind it. With the bare reading, right clocks would give a log whose times do not rise, and `at=commit.time` would often give the parent.
-- The stamp keeps the old field's place in answers. Clients of 0.8.0 filter `since` by that field, so their pollers miss nothing either. They show the stamp as the date.
+- The stamp keeps the old field's place in answers. Clients of 0.8.0 filter `since` by that field, so their pollers miss nothing either, unless their clock is ahead of a cluster's. They show the stamp as the date.
 - A writer that was paused after it read its clock also finds a later stamp or seal. That is no disagreement, so the queue's clock is asked too, unless the planner had already seen that stamp.
 - 0.8.0 raised a recorded clock to the seal, which kept answers by recorded clocks from changing. But then, once a fast seal had passed, the span before it got the old head with no word. Now the reading is kept as it is, and the commit records the seal beside it.
 

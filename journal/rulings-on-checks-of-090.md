@@ -7,7 +7,8 @@ A model that wrote none of it read each changed promise and fault test against 0
 | file | change | verdict |
 | --- | --- | --- |
 | `promises.md` | Three exceptions to promises 1, 4 and 9. | Weaker, but only in the three cases that no system can tell from a fault. Founders that serve an old store break 4 and 9 as well as 1, so naming all three is honest. |
-| `invariants.md`, `audit/`, `tests/{faults,laws,model}` | None. | As strict. |
+| `invariants.md`, `audit/`, `tests/{faults,laws}` | None, or new tests. | As strict. |
+| `test_undoing_against_model.py` | A copy that would leave an undo behind is repeated as stored. | Changed as the rule demands. It also checks that the refusal changed no ref. |
 | `faults/mix_ups.py` | Empty nodes also lose the new `founded`. | As strict. Otherwise that file would refuse first, and hide the guard under test. |
 | `test_changing_voters.py` | An expected failure now tests what does hold. | Stricter than a failure. It checks the later voters' history throughout, and that the stale leader stops. It cannot check the founders'. |
 | `test_late_stamps.py`, `test_coded_objects.py`, `test_handing_over_runs.py` | More assertions and cases. | Stricter. |
@@ -21,6 +22,11 @@ A model that wrote none of it read each changed promise and fault test against 0
 | Replaced words left in `custom` if they had been bytes, a struct or JSON, or their column had left the schema. | A row's past gave only some types, and was compared only in today's columns. | Every type and all four columns are compared. |
 | So they did after an edit of `supervisions` that are no list of Lhotse's. | Only Lhotse's fields were compared. | Any change of such a column is an edit. |
 | A refused first copy shut 0.8.0 out of the receiver. | It made an empty branch, which raised the format. | It writes nothing. |
+| A withdrawn sample came back by a plain merge, in 0.8.0 too. The laptop had merged the lab's pin, reverted that merge, and sent its work back. | In one store that is a conflict. The copy turned it into a restore. | A copy does not build on a withdrawal that ended by the revert of a merge which the earlier pin lacks. |
+
+The poller was confirmed on a real node: with a clock 1 s fast, 0.8.0's client missed 3 commits of 3, and this one none.
+The withdrawal was seed 5040 of `copy_histories.py`, one of 82 new ones. That seed still differs from its oracle: where the pin is a subset, the receiver leaves the sample out, and the sender has a conflict.
+The remedy does not ask whether the merged branch was a fork, so it may also keep out a sample that one store would let back.
 
 Two other remedies for the poller were rejected. Sealing at once by the client's clock would let any reader have `at` refused on a cluster for a year. Moving `since` back by the difference would give other callers commits that they did not ask for.
 
@@ -31,8 +37,9 @@ Seeded random histories, on folders:
 | histories | oracle | faults |
 | --- | --- | --- |
 | 997, with clocks up to a year off either way: 22,006 answers about a time | A time has one answer, a poller sees every commit, and a commit has its writer's date. | 0 |
-| 405, in three stores, with corrections, reverts, merges, subsets and relays: 3,609 exports and 169 copies without `--as-stored` | A row that leaves has one version of its words. | 0 |
-| 262, with equal reruns, subsets and copied removals | A plain merge takes no cell of which the remover lacked a write. | 0 |
+| 402, in three stores, with corrections, reverts, merges, subsets and relays: 3,568 exports and 169 copies without `--as-stored` | A row that leaves has one version of its words. | 0 |
+| 638, with equal reruns, subsets and copied removals | A plain merge takes no cell of which the remover lacked a write. | 0 |
+| 233, with corrections in two stores and `enrich` in one: 498 copies | No value leaves that store with other inputs than its own. | 0 |
 
 Stores and copies that 0.8.0 wrote leaked nothing, nor did exports that were imported again and corrected. Each command and line of code in 0.8.0's examples is still in the manual.
 
