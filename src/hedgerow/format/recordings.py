@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.format.claims import I64, among, distinct
@@ -42,6 +41,8 @@ def parts_of(ids: pa.StringArray, wanted: I64) -> pa.StringArray:
 
 def _parts(ids: pa.StringArray) -> tuple[pa.StringArray, pa.DictionaryArray]:
     """The ids that have an `@`, and what precedes the last one in each."""
+    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
     parts = ids.filter(pc.match_substring(ids, "@"))
     return parts, pc.list_element(
         pc.split_pattern(parts, "@", max_splits=1, reverse=True), 0
