@@ -138,3 +138,23 @@ def test_an_idle_connection_holds_under_50_kb_whatever_it_has_carried(keys):
                 assert connection.post("/", "", bytes(400_000), inf)[0] == 200
             sizes.append(psutil.Process(server.pid).memory_info().rss)
     assert (sizes[1] - sizes[0]) / 400 < 50_000
+
+
+@pytest.mark.parametrize("has_tls", [True, False])
+def test_neither_end_of_a_connection_waits_to_fill_a_packet(keys, has_tls):
+    async def main():
+        accepted = asyncio.get_running_loop().create_future()
+
+        class Server(asyncio.Protocol):
+            connection_made = accepted.set_result
+
+        with closing(Acceptor(Server, "127.0.0.1", 0, keys.server_context() if has_tls else None)) as port:
+            tls = keys.client_context() if has_tls else None
+            dialled, _ = await transports.connect(
+                asyncio.Protocol, *port._socket.getsockname(), tls, "localhost"
+            )
+            for end in (await accepted, dialled):
+                with closing(end):
+                    assert end.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+
+    uvloop.run(main())

@@ -28,6 +28,8 @@ def unbuffered(tls: ssl.SSLContext) -> ssl.SSLContext:
 
 
 async def accept(make: Callable[[], P], connection: socket.socket, tls: ssl.SSLContext | None) -> None:
+    # aiofastnet leaves Nagle's algorithm on for an accepted socket, which delays an answer's last bytes by 40 ms.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     loop = asyncio.get_running_loop()
     if tls and IS_NATIVE:
         await aiofastnet.connect_accepted_socket(loop, make, connection, ssl=tls)
