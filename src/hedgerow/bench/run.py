@@ -74,6 +74,8 @@ class _Member:
         if mine:
             say(f"Loading {self.settings.rows:,} rows; this machine makes {len(mine):,} of the imports")
         self.processes.run("imports", load.load_chunk, [(chunk,) for chunk in mine])
+        if mine and self.settings.machines > 1:
+            say(f"This machine's imports are done after {time.monotonic() - began:.1f} s")
         self.rendezvous.agree("load", None, lambda _: load.pin_base(self.store, self.settings), (None, None))
         say(f"{self.settings.base_pin} is ready after {time.monotonic() - began:.1f} s")
 
@@ -120,5 +122,8 @@ class _Member:
 
         mine = review.shards[self.machine :: settings.machines]
         say(f"Checking the contents; this machine scans {len(mine):,} shards")
+        began = time.monotonic()
         findings = self.processes.run("shards", scan_shard, [(review.targets[s.target], s) for s in mine])
+        if settings.machines > 1:
+            say(f"This machine's scans are done after {time.monotonic() - began:.1f} s")
         return self.rendezvous.agree("check", findings, conclude, (list[Finding], Report))
