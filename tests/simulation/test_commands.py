@@ -158,6 +158,33 @@ def test_a_loss_is_accepted_once_and_that_covers_nothing_else(most_named):
     simulate(0, "a b c", story, [(record, "MOST_NAMED", most_named)])
 
 
+@pytest.mark.parametrize("moment", ["before the command", "while it asks"])
+def test_a_loss_is_accepted_though_a_new_map_has_it_counted_again(moment):
+    async def story(world):
+        await world.start()
+        await world.machines["b"].objects.put(name := object_name(1, b"lost"), b"lost")
+        world.published[name] = b"lost"
+        await asyncio.sleep(8)
+        await rob(everyone := list(world.machines.values()))
+        await world.until(lambda: all(it.is_whole() for it in everyone))
+        await replace(operator := Operator(world), "a")
+        await world.until(world.stranded)
+        asked = []
+
+        def confirm(question):
+            asked.append(question)
+            if moment == "while it asks":
+                world.change(changes.renewed)
+
+        if moment == "before the command":
+            world.change(changes.renewed)
+            await world.until(lambda: not world.stranded())
+        await operator.commands().accept_loss(confirm)
+        assert len(asked) == 1 and world.map.forfeited.names == (name,)
+
+    simulate(0, "a b c", story)
+
+
 def test_an_index_that_waits_for_an_accepted_loss_holds_up_no_move():
     async def story(world):
         await world.start()

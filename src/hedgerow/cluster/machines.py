@@ -20,10 +20,11 @@ from hedgerow.cluster.local import Local
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.promise import survives
-from hedgerow.cluster.map.record import Machine, Map
+from hedgerow.cluster.map.record import Loss, Machine, Map
 from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.replicas.repair import roll_call
 from hedgerow.cluster.replicas.repair.rooms import disk_of
 from hedgerow.cluster.settings import config, ports
 from hedgerow.cluster.settings.secrets import Secrets, write_private
@@ -33,6 +34,7 @@ from hedgerow.util.tasks import retry
 
 _POLL_SECONDS = 0.5
 _PROGRESS_SECONDS = 3
+_COUNT_SECONDS = 60
 _PAUSES = [1.0] * 10
 _UNFINISHED = "unfinished.json"
 
@@ -108,15 +110,33 @@ class Machines:
 
     async def accept_loss(self, confirm: Callable[[str], object]) -> None:
         """End a move that holds on to objects which only its leavers could complete. `confirm` may raise."""
-        count, loss = await self._survey.stranded(map := self._live.map)
-        if not count:
-            raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
-        names = ", ".join(it.name for it in map.machines if it.state == "retiring")
-        await asyncio.to_thread(confirm, f"{count:,} or more objects will be lost for good with {names}.")
-        if not await self._live.commit(changes.forfeited(map, loss)):
-            raise Unavailable("the cluster has changed meanwhile, so nothing was given up")
+        accepted = None
+        while True:
+            map, count, loss = await self._counted_loss()
+            if accepted != (count, loss):
+                names = ", ".join(it.name for it in map.machines if it.state == "retiring")
+                question = f"{count:,} or more objects will be lost for good with {names}."
+                await asyncio.to_thread(confirm, question)
+                accepted = count, loss
+            if await self._live.commit(changes.forfeited(map, loss)):
+                break
         await self._finish()
         self._say("Run `hedgerow check` to see what is missing.")
+
+    async def _counted_loss(self) -> tuple[Map, int, Loss]:
+        """A count holds for one version of the map. After any change there is none until a mover has counted again."""
+        deadline = monotonic() + _COUNT_SECONDS
+        while len((map := await self._live.fresh()).layouts) > 1 and roll_call.is_due(map):
+            count, loss = await self._survey.stranded(map)
+            if count:
+                return map, count, loss
+            if monotonic() > deadline:
+                progress = await self._survey.progress(self._refs)
+                raise Unavailable(
+                    f"the move has not counted any loss yet, so nothing was given up. {progress}"
+                )
+            await asyncio.sleep(_POLL_SECONDS)
+        raise InvalidInput("no move is waiting for that. `hedgerow status` says so when one is")
 
     async def replace(self, name: str, host: str | None) -> None:
         if (old := self._live.map.named(name)) is None:
