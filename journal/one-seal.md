@@ -19,4 +19,8 @@ The two tests demanded opposite dates from the same clocks: one field was both t
 
 **Price.** One `log(since=)` by a clock a year ahead has `at=` and `until=` refused on that branch for that year. Name a commit, or give its `stamp`. A slow writer looks the same, so it can turn an answer into a refusal, though never into another answer.
 
+**No leap.** Recorded clocks at first still answered under a stamp over 30 days ahead. But a host whose clock is slow sees the same after a quiet spell, and got a commit from after the time that it asked about. The rule is deleted, so one *write* by a fast clock now has the price above too.
+Two more guesses hid commits. A reading from before the previous stamp was ignored, which was wrong once a fast host had written twice. And `clock` keeps only the latest reading, so a second fast host hid a right one. Commits now record the readings that `clock` misses, as `set_back`.
+A question hops over one such run at a time, and a single wrong clock makes none. The price: a write by a clock a year behind has that year refused, except at stamps.
+
 **Left.** A wrong clock gives its own commits wrong dates.

@@ -1,5 +1,6 @@
 """A branch as it was, after a writer's clock was wrong."""
 
+import random
 from datetime import UTC, datetime, timedelta
 from itertools import chain, repeat
 from unittest.mock import Mock
@@ -50,38 +51,74 @@ def test_a_fast_clock_hides_no_later_commit(store, clock):
         made.append(write(store, clock, START + at * MINUTE + YEAR * (at == 70), str(at)))
     clock.time += MINUTE
     assert store.snapshot("main", at=before.time).id == before.id
-    for at, commit in enumerate(made, 2):
-        assert store.snapshot("main", at=commit.time).id == commit.id
-        if at in (2, 69, 70):  # Nothing says whether a fast commit came before these times or after.
-            with pytest.raises(InvalidInput, match="clocks disagreed"):
-                store.snapshot("main", at=START + (at + 0.5) * MINUTE)
-        else:
-            assert store.snapshot("main", at=START + (at + 0.5) * MINUTE).id == commit.id
-    clock.time = START + 2 * YEAR
-    with pytest.raises(InvalidInput, match="clocks disagreed"):
-        store.snapshot("main", at=START + 4.5 * MINUTE)
+    for clock.time in START + 150 * MINUTE, START + 2 * YEAR:
+        for at, commit in enumerate(made, 2):
+            assert store.snapshot("main", at=commit.stamp).id == commit.id
+            if at > 2:
+                with pytest.raises(InvalidInput, match="clocks disagreed"):
+                    store.snapshot("main", at=START + (at + 0.5) * MINUTE)
 
 
 def test_nor_from_a_log_until_a_time(store, clock):
     clock.time = start = START - 20 * YEAR
     store.create_branch("old")
     made = [write(store, clock, start + at * MINUTE + YEAR * (at == 1), str(at), "old") for at in range(1, 5)]
-    assert list(store.log("old", 3, until=start + 3.5 * MINUTE)) == made[2::-1]
+    with pytest.raises(InvalidInput, match=f"clocks disagreed.*{made[2].id}"):
+        list(store.log("old", 3, until=start + 3.5 * MINUTE))
+    assert list(store.log("old", 3, until=made[2].stamp)) == made[2::-1]
 
 
-def test_a_backup_is_refused_only_in_a_long_quiet_spell_that_has_just_ended(store, clock, tmp_path_factory):
-    def backup():
-        store.backup(folder := tmp_path_factory.mktemp("backup"))
-        return hedgerow.connect(folder)
-
+def test_a_backup_answers_about_a_long_quiet_spell(store, clock, tmp_path_factory):
     first = write(store, clock, START + MINUTE, "first")
     write(store, clock, START + YEAR, "second")
-    for at in first.time, START + 0.95 * YEAR:
-        assert backup().snapshot("main", at=at).id == first.id
-    with pytest.raises(hedgerow.Unauthorized, match="name the commit"):
-        backup().snapshot("main", at=START + YEAR / 2)
-    write(store, clock, START + 1.1 * YEAR, "third")
-    assert backup().snapshot("main", at=START + YEAR / 2).id == first.id
+    store.backup(folder := tmp_path_factory.mktemp("backup"))
+    for at in first.time, START + YEAR / 2, START + 0.95 * YEAR:
+        assert hedgerow.connect(folder).snapshot("main", at=at).id == first.id
+
+
+def test_a_slow_clock_puts_no_commit_into_a_long_quiet_spell(store, clock):
+    """To that host, the commit after the spell looks like a fast writer's."""
+    write(store, clock, START + MINUTE, "first")
+    write(store, clock, START + YEAR, "second")
+    write(store, clock, START + 2 * MINUTE, "slow")
+    clock.time = START + 4 * MINUTE
+    with pytest.raises(InvalidInput, match="clocks disagreed"):
+        store.snapshot("main", at=START + 3 * MINUTE)
+
+
+def test_a_fast_host_that_wrote_twice_hides_no_later_commit(store, clock):
+    for at in 1, 3:
+        write(store, clock, START + YEAR + at * MINUTE, str(at))
+    right = write(store, clock, START + 4 * MINUTE, "right")
+    clock.time = START + 2 * YEAR
+    with pytest.raises(InvalidInput, match=f"clocks disagreed.*{right.id}"):
+        store.snapshot("main", at=START + YEAR + 2 * MINUTE)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_answer_has_a_commit_of_a_later_date_or_lacks_one_of_an_earlier(store, clock, seed):
+    chance, made = random.Random(seed), list(store.log("main"))
+    for at in range(1, 40):
+        error = chance.choice([0, 0, 0, 0, 2, 5, -3]) * MINUTE * (1 if at < 35 else 100_000)
+        made.append(write(store, clock, START + at * MINUTE + max(error, -9 * MINUTE), str(at)))
+    clock.time, answered = START + 2 * YEAR, 0
+    for at in (commit.time + MINUTE / 2 for commit in made):
+        if is_disputed := any(commit.time <= at < commit.stamp for commit in made):
+            with pytest.raises(InvalidInput, match="clocks disagreed"):
+                store.snapshot("main", at=at)
+        else:
+            assert store.snapshot("main", at=at).id == [it for it in made if it.time <= at][-1].id
+        answered += not is_disputed
+    assert 0 < answered < len(made)
+
+
+def test_two_fast_clocks_hide_no_later_commit(store, clock):
+    for ahead in YEAR, YEAR / 2:
+        write(store, clock, START + ahead, str(ahead))
+    right = write(store, clock, START + MINUTE, "right")
+    clock.time = START + 2 * YEAR
+    with pytest.raises(InvalidInput, match=f"clocks disagreed.*{right.id}"):
+        store.snapshot("main", at=START + 2 * MINUTE)
 
 
 def test_a_fast_clock_hides_no_merge_of_its_work_and_no_subset(store, clock):
@@ -91,8 +128,10 @@ def test_a_fast_clock_hides_no_merge_of_its_work_and_no_subset(store, clock):
     merge = store.merge("job", "main")
     clock.time = START + 3 * MINUTE
     subset = store.pin("main", "subset", where="id == 'fast'")
-    assert store.snapshot("subset", at=START + 2 * MINUTE).id == merge.id
-    assert store.snapshot("subset", at=START + 4 * MINUTE).id == subset.id
+    for commit, at in (merge, 2), (next(store.log(subset.id)), 4):
+        with pytest.raises(InvalidInput, match=f"clocks disagreed.*{commit.id}"):
+            store.snapshot("subset", at=START + at * MINUTE)
+        assert store.snapshot("subset", at=commit.stamp).id == commit.id
 
 
 @pytest.mark.parametrize("ahead", [MINUTE * 5, YEAR])

@@ -1,6 +1,7 @@
 """A write and a removal on two branches count in the order in which they land, whichever had its segment first."""
 
 import asyncio
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -207,15 +208,21 @@ def test_a_write_and_a_removal_that_both_ask_for_a_turn_do_not_undo_each_others(
 
 @pytest.mark.parametrize("key", sorted(LANDINGS))
 @pytest.mark.parametrize("has_lease", [False, True])
-def test_the_notice_of_a_process_that_died_holds_up_the_other_kind_briefly(key, has_lease):
+@pytest.mark.parametrize("has_landed", [False, True])
+def test_the_notice_of_a_process_that_died_holds_up_the_other_kind_briefly(key, has_lease, has_landed):
     async def story(world):
         race = await Race.begin(world, "row", False)
-        if key == records.LAST_REMOVAL:
+        if key == records.LAST_REMOVAL and has_landed:
+            await race.remove(race.processes[1])
+        elif key == records.LAST_REMOVAL:
             await race.stop(race.remove, race.processes[1], asyncio.Event())
         notice = Notice("dead", records.LEASE + "dead", 10**4)
         world.refs.commit({}, {key: records.encode(notice), notice.lease: b"\0" if has_lease else None})
         other = race.write if key == records.LAST_REMOVAL else race.remove
-        assert isinstance(await asyncio.wait_for(other(race.processes[0]), 4), Commit)
+        if key == records.LAST_REMOVAL and has_landed:  # A write passes it. The next removal clears it.
+            assert isinstance(await asyncio.wait_for(other(race.processes[0]), 0.5), Commit)
+            other = partial(race.history.do, messages.Remove, "job", data=X)
+        assert isinstance(await asyncio.wait_for(other(on=race.processes[0]), 4), Commit)
         assert not world.refs.get(key)[0].value
 
     simulate(0, story)

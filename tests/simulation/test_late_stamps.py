@@ -15,7 +15,6 @@ from world import simulate
 
 from hedgerow.engine.landing import swaps
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, TICK
-from hedgerow.engine.reading import search
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.service.messages import FindCommit
@@ -108,9 +107,9 @@ def test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters(monkeypatch):
     simulate(0, story)
 
 
-@pytest.mark.parametrize("leap", [search.LEAP, timedelta(seconds=15)])
+@pytest.mark.parametrize("far", [40, 365 * 86400])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, leap):
+def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, far):
     async def story(world):
         chance, answers = world.random, {}
         processes = [await world.start() for _ in range(4)]
@@ -120,7 +119,9 @@ def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, leap
             return await true_now() + timedelta(seconds=seconds)
 
         for process in processes[1:]:
-            process.engine = replace(process.engine, now=partial(off_by, chance.choice([-40, -8, 1, 8, 40])))
+            process.engine = replace(
+                process.engine, now=partial(off_by, chance.choice([-far, -8, 1, 8, far]))
+            )
         (stranger := await world.start()).before_call = refuse_commits
         times = [await true_now()]
 
@@ -146,7 +147,7 @@ def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed, leap
             await ask(processes[0], at)
         assert len(set(answers.values())) > 3
 
-    simulate(seed, story, [(search, "LEAP", leap)])
+    simulate(seed, story)
 
 
 async def refuse_commits(method, *_):

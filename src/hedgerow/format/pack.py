@@ -100,6 +100,14 @@ class NoteNode(msgspec.Struct, frozen=True, array_like=True, tag=4):
 Node: TypeAlias = Base | Inner | Leaf | LargeMask | NoteNode
 
 
+class SetBack(msgspec.Struct, frozen=True, array_like=True):
+    """A run of commits whose own times did not raise `clock`, and whose spans from own time to stamp overlap."""
+
+    earliest_time: datetime
+    first_stamp: datetime
+    last_stamp: datetime
+
+
 class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     parents: tuple[Pointer, ...]
     op_id: str
@@ -143,6 +151,8 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     """The branch's seal as it landed, if that was later than its parent's stamp or if it has an `own_time`."""
     own_time: datetime | None = None
     """What its writer's clock read, if that was far behind its stamp."""
+    set_back: SetBack | None = None
+    """The latest such run along first parents."""
 
 
 class _Lazy(Sequence[T]):

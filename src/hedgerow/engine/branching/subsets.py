@@ -18,7 +18,7 @@ from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.preparing import PACK_BYTES, store_nodes
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after
+from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after, set_back_after
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import held_positions
@@ -56,13 +56,14 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
     lost = sum(
         source.count(column) - subset.counts[column] for column in source.types if is_key_column(column)
     )
+    stamp = max(now, parent.time + TICK)
     own_time = now if parent.time - now > CLOCKS_AGREE else None
     commit = StoredCommit(
         parents=(parent_id,),
         op_id=intent.op_id,
         author=intent.author,
         message=intent.message,
-        time=max(now, parent.time + TICK),
+        time=stamp,
         added=0,
         unchanged=0,
         line=line,
@@ -76,6 +77,7 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
         packs=subset.packs,
         clock=clock_after(parent, own_time),
         own_time=own_time,
+        set_back=set_back_after(parent, stamp, own_time),
     )
     return (await engine.commits.write(epoch, [commit], nodes))[0]
 

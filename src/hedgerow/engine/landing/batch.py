@@ -15,7 +15,7 @@ from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.detaches import Detached
-from hedgerow.format.pack import Node, Pointer, StoredCommit
+from hedgerow.format.pack import Node, Pointer, SetBack, StoredCommit
 from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Refs, reign_guard
@@ -103,6 +103,16 @@ class Batch:
 def clock_after(parent: StoredCommit, own_time: datetime | None) -> datetime | None:
     """The `clock` of a child with this `own_time`."""
     return max(own_time, parent.clock or own_time) if own_time else parent.clock
+
+
+def set_back_after(parent: StoredCommit, stamp: datetime, own_time: datetime | None) -> SetBack | None:
+    """The `set_back` of a child with these times."""
+    run = parent.set_back
+    if not (own_time and parent.clock and own_time <= parent.clock):
+        return run
+    if run and own_time <= run.last_stamp:
+        return SetBack(min(own_time, run.earliest_time), run.first_stamp, stamp)
+    return SetBack(own_time, stamp, stamp)
 
 
 def last_detach(commit_id: Pointer, commit: StoredCommit, line: str) -> Pointer | None:
@@ -247,6 +257,7 @@ async def _chain(
             reverted=p.reverted,
             after=ref.sealed if own_time or (ref.sealed and ref.sealed > parent.time) else None,
             own_time=own_time,
+            set_back=set_back_after(parent, stamp, own_time),
             last_detach=last_detach(parent_id, parent, ref.line),
         )
         parent_id = pack.pointer("", len(chain))

@@ -16,11 +16,10 @@ from hedgerow.engine.landing.batch import CLOCKS_AGREE
 from hedgerow.engine.landing.notices import RESERVED, Notice, outlast
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
-from hedgerow.engine.reading.search import is_in_leap
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.format.pack import Pointer
-from hedgerow.format.records import Ref, decode, encode, ref_in
+from hedgerow.format.records import decode, encode, ref_in
 
 _NOW = datetime.max.replace(tzinfo=UTC)
 _SOON = timedelta(seconds=30)
@@ -42,7 +41,7 @@ async def sealed_head(engine: Engine, name: str, time: datetime, callers_now: da
         assert entry
         if ref.kind != "branch" or (ref.sealed and ref.sealed >= time):
             return ref.head
-        if await _is_behind_head(engine, ref, time):
+        if (await engine.commits.get(ref.head)).time >= time:
             return ref.head
         if time - now > CLOCKS_AGREE:
             refusal = InvalidInput if time - now > _SOON else Unavailable
@@ -70,10 +69,3 @@ async def sealed_head(engine: Engine, name: str, time: datetime, callers_now: da
                     f"In place of the branch, name the commit {ref.head}, which is its head",
                 )
             raise
-
-
-async def _is_behind_head(engine: Engine, ref: Ref, time: datetime) -> bool:
-    """In a leap the writers' own clocks decide, so there the head must be later by those."""
-    if (head := await engine.commits.get(ref.head)).time < time:
-        return False
-    return bool(head.clock and head.clock > time) or not await is_in_leap(engine.commits, ref.head, time)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import datetime
 
 import pyarrow as pa
 
@@ -18,15 +18,9 @@ from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.storage.objects import Lost
 
-LEAP = timedelta(days=30)
-"""Only a stamp this far in the future is overruled. A shorter one would make more quiet spells need a seal."""
-
 
 async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer | None:
-    """The head as it was at this time, by the stamps. It is refused where the writers' own clocks say otherwise.
-
-    A fast clock's stamp or seal passes its time on to the commits that follow. Only in a leap do their clocks answer.
-    """
+    """The head as it was at this time, by the stamps. It is refused where the writers' own clocks say otherwise."""
     commits = engine.commits
     if (await commits.get(head)).time <= time:
         return head
@@ -36,32 +30,32 @@ async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer
     since = (await commits.get(stamped)).time if stamped else None
     if time in (since, late.after):
         return stamped
-    newest = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
-    if newest and (clock := (await commits.get(newest)).clock) and not (since and clock < since):
-        found = await earliest(commits, newest, _test(commits, lambda commit: commit.clock == clock))
+    if found := await _dated_before(commits, head, time):
         made = await commits.get(found)
-        # A reader may have had an answer before it landed, if the time was sealed by then.
-        is_last = (found == newest or clock == time) and not (made.after and made.after >= time)
-        if is_last and late.time - now > LEAP and await is_in_leap(commits, head, time):
-            return found
-        if made.time > time:
-            raise _disagreement(time, found, made.time, f"its writer's clock read {clock}", stamped)
-    if late.own_time and late.own_time <= time:
-        raise _disagreement(time, following, late.time, f"its writer's clock read {late.own_time}", stamped)
+        reading = made.own_time or made.clock
+        but = f"its writer's clock read {reading}"
+        if reading and reading > time and made.set_back:
+            but = f"it follows one whose writer's clock read {made.set_back.earliest_time}"
+        raise _disagreement(time, found, made.time, but, stamped)
     known_until = late.after if late.after and late.after > time else late.time
     if min(known_until, late.own_time or known_until) - now > CLOCKS_AGREE:
         raise _disagreement(time, following, late.time, f"the store's clock reads {now}", stamped)
     return stamped
 
 
-async def is_in_leap(commits: Commits, head: Pointer, time: datetime) -> bool:
-    """Whether the next stamp is so far off that a writer may yet call it fast. Once false, it stays false."""
-    if (last := (await commits.get(head)).time) - time <= LEAP:
-        return False
-    following = await earliest(commits, head, _test(commits, lambda commit: commit.time > time))
-    late = await commits.get(following)
-    is_a_stamp = bool(late.parents) and (await commits.get(late.parents[0])).time == time
-    return not is_a_stamp and late.time - time > LEAP > last - late.time
+async def _dated_before(commits: Commits, head: Pointer, time: datetime) -> Pointer | None:
+    """A commit that is stamped after this time, though its writer's clock, or that of one in its run, was not."""
+    newest = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
+    if newest and (clock := (await commits.get(newest)).clock):
+        found = await earliest(commits, newest, _test(commits, lambda commit: commit.clock == clock))
+        if (await commits.get(found)).time > time:
+            return found
+    at: Pointer | None = head
+    while at and (run := (await commits.get(at)).set_back) and run.last_stamp > time:
+        if run.earliest_time <= time:
+            return await _newest(commits, at, lambda commit: commit.time > run.last_stamp)
+        at = await _newest(commits, at, lambda commit: commit.time >= run.first_stamp)
+    return None
 
 
 def _disagreement(
