@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from enum import IntEnum
 from io import BytesIO
+from itertools import groupby
 from typing import TypeAlias, cast
 
 from hedgerow.api.hosts import NODE_PROTOCOL
@@ -23,7 +24,8 @@ Body: TypeAlias = Bytes | list[Bytes]
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
 _JOINED_BYTES = 32 << 10
-_WRITE_BYTES = 512 << 10
+_RECORD_BYTES = 16 << 10
+_WRITE_BYTES = 768 << 10
 _KEEP_ALIVE = (
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
@@ -55,6 +57,12 @@ def greeting(secret: str) -> bytes:
 
 def size_of(body: Body) -> int:
     return sum(map(len, body)) if isinstance(body, list) else len(body)
+
+
+def _with_small_joined(pieces: list[Bytes]) -> list[Bytes]:
+    """TLS makes a record for each piece."""
+    runs = groupby(pieces, lambda piece: len(piece) <= _RECORD_BYTES)
+    return [piece for is_small, run in runs for piece in ([b"".join(run)] if is_small else run)]
 
 
 class Framed(asyncio.Protocol):
@@ -119,19 +127,15 @@ class Framed(asyncio.Protocol):
                 joined, self._outgoing_bytes = b"".join(self._outgoing), 0
                 self._outgoing.clear()
                 return self.transport.writelines([joined])
-            small: list[Bytes] = []
-            room = _WRITE_BYTES
-            while self._outgoing and len(self._outgoing[0]) <= min(room, _JOINED_BYTES):
-                small.append(self._outgoing.popleft())
-                room -= len(small[-1])
-            pieces: list[Bytes] = [b"".join(small)] if small else []
-            if self._outgoing and room:
-                large = memoryview(self._outgoing.popleft())
-                if len(large) > room:
-                    self._outgoing.appendleft(large[room:])
-                pieces.append(large[:room])
-            self._outgoing_bytes -= sum(map(len, pieces))
-            self.transport.writelines(pieces)
+            pieces, room = list[Bytes](), _WRITE_BYTES
+            while self._outgoing and room:
+                if len(part := self._outgoing.popleft()) > room:
+                    self._outgoing.appendleft(memoryview(part)[room:])
+                    part = memoryview(part)[:room]
+                pieces.append(part)
+                room -= len(part)
+            self._outgoing_bytes -= _WRITE_BYTES - room
+            self.transport.writelines(_with_small_joined(pieces))
 
     def abort(self) -> None:
         if self.transport:
