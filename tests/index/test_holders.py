@@ -9,10 +9,8 @@ from index_world import simulator
 
 from hedgerow.cluster.indexing import batches, hearing
 from hedgerow.errors import Unavailable
-from hedgerow.format import segment as segments
-from hedgerow.format.claims import claim_addresses, pack_claims, squeeze, unsqueeze
+from hedgerow.format.claims import claim_addresses
 from hedgerow.index import crowds, table
-from hedgerow.index.slots import ALL
 
 simulate = pytest.fixture(simulator, name="simulate")
 
@@ -118,7 +116,7 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
     monkeypatch.setattr(table, "FULL_CLAIMS", 1 << 16)
     monkeypatch.setattr(hearing, "BLOCK", 4)
     monkeypatch.setattr(hearing, "_GRACE_SEGMENTS", 8)
-    monkeypatch.setattr("hedgerow.cluster.indexing.holding._MAX_LAG", 20)
+    monkeypatch.setattr("hedgerow.cluster.indexing.answering.MAX_LAG", 20)
 
     async def story(network):
         async def follow(first, upto):
@@ -142,7 +140,7 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
 
 
 def test_a_shard_copies_no_runs_that_lack_a_segment_which_is_back(simulate, monkeypatch):
-    monkeypatch.setattr("hedgerow.cluster.indexing.holding._MAX_LAG", 20)
+    monkeypatch.setattr("hedgerow.cluster.indexing.answering.MAX_LAG", 20)
     monkeypatch.setattr("hedgerow.cluster.indexing.copying._LEAST_SEGMENTS", 1)
     monkeypatch.setattr("hedgerow.cluster.indexing.holding._CATCH_UP_SECONDS", 0)
 
@@ -229,20 +227,6 @@ def test_a_crowd_is_listed_only_where_it_matters(simulate):
             assert ours == theirs != []
 
     simulate(story)
-
-
-@pytest.mark.parametrize("slots", [ALL, 0x00F0000F, 0])
-def test_squeezed_values_come_back_whole_or_are_refused(slots):
-    addresses = np.unique(np.append(np.random.default_rng(0).integers(0, 1 << 33, 5000), np.arange(300)))
-    packed = pack_claims(claim_addresses("p", addresses))[0]
-    stored = np.frombuffer(packed, segments.CLAIM)
-    own = stored[slots >> stored["key"] % 32 & 1 == 1]
-    squeezed = squeeze("p", packed, slots)
-    assert unsqueeze("p", squeezed, len(own)) == own.tobytes()
-    assert len(squeezed) <= 6.5 * len(own)
-    for data, count in (squeezed[:-1], len(own) or 1), (squeezed + b"\0", len(own)), (squeezed, len(own) + 1):
-        with pytest.raises(ValueError, match="malformed"):
-            unsqueeze("p", data, count)
 
 
 def test_a_holder_passes_quickly_over_retries_that_were_collected_after_it_read_the_log(simulate):

@@ -434,3 +434,22 @@ def test_a_node_that_restarts_need_not_read_its_many_small_writes_again(tmp_path
         assert len(log.fetched) <= 64
 
     asyncio.run(main())
+
+
+def test_small_runs_that_large_ones_have_cut_off_are_guided_too(tmp_path, small, monkeypatch):
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 2)
+    log = ModelLog(0)
+
+    async def main():
+        shard = Shard(tmp_path, log, is_lasting=True)
+        for count in [1] * 16 + [60] * 30:
+            log.append(count)
+            log.segments[-1] = log.segments[-1][0], True
+        for _ in range(2):
+            await log.check(shard, len(log.segments))
+            await settled()
+        assert min(each.size for each in shard._runs.values()) < table.FULL_CLAIMS
+        assert not [(each.first, each.last, each.size) for each in shard._runs.values() if not each.lane]
+        await log.check(shard, len(log.segments))
+
+    asyncio.run(main())

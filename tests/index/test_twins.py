@@ -22,3 +22,12 @@ def test_twins_that_come_many_at_once_are_found_like_any_others(seed, monkeypatc
         if pairs:
             assert sorted(map(tuple, families.of(np.array(list(asked))).T.tolist())) == expected
         assert families.with_twins(asked) == sorted(asked | {twin for _, twin in expected})
+
+
+def test_a_renewed_filter_has_every_listed_holder_and_few_others():
+    rng = np.random.default_rng(0)
+    signed = [rng.bytes(16) for _ in range(20_000)]
+    renewed = twins.Signatures([twins.Roster.of([(it, at) for at, it in enumerate(signed[:10_000], 1)], [])])
+    renewed.note(signed[10_000])
+    assert all(it in renewed for it in signed[:10_001])
+    assert sum(it in renewed for it in signed[10_001:]) < 15

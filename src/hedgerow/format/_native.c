@@ -150,6 +150,35 @@ static PyObject *pack_claims(PyObject *self, PyObject *args) {
     return packed ? Py_BuildValue("Ny#", packed, places, (Py_ssize_t)(4 * SLOTS)) : NULL;
 }
 
+static PyObject *divide(PyObject *self, PyObject *args) {
+    Py_buffer keys, details;
+    const u8 *owners;
+    Py_ssize_t slots;
+    int is_narrow;
+    if (!PyArg_ParseTuple(args, "y*y*py#", &keys, &details, &is_narrow, &owners, &slots)) return NULL;
+    const u8 *key = keys.buf, *detail = details.buf;
+    size_t count = keys.len / 8, counts[SLOTS] = {0};
+    char *to[SLOTS][3];
+    PyObject *result = keys.len == details.len && count <= 1 << 16 && slots == SLOTS
+                           ? PyList_New(0) : PyErr_Format(PyExc_ValueError, "these claims cannot be divided");
+    for (size_t i = 0; result && i < count; i++) counts[owners[key[8 * i] % SLOTS] % SLOTS]++;
+    for (int owner = 0; result && owner < SLOTS; counts[owner++] = 0) {
+        if (!counts[owner]) continue;
+#define ROOM(bytes) PyBytes_FromStringAndSize(NULL, counts[owner] * (bytes))
+        PyObject *own = Py_BuildValue("iNNN", owner, ROOM(8), ROOM(is_narrow ? 4 : 8), ROOM(2));
+        if (!own || PyList_Append(result, own)) Py_CLEAR(result);
+        else for (int i = 0; i < 3; i++) to[owner][i] = PyBytes_AS_STRING(PyTuple_GET_ITEM(own, i + 1));
+        Py_XDECREF(own);
+    }
+    for (size_t i = 0; result && i < count; i++, key += 8, detail += 8) {
+        size_t owner = owners[*key % SLOTS] % SLOTS, at = counts[owner]++;
+        memcpy(to[owner][0] + 8 * at, key, 8), memcpy(to[owner][2] + 2 * at, &(uint16_t){i}, 2);
+        is_narrow ? memcpy(to[owner][1] + 4 * at, detail, 4) : memcpy(to[owner][1] + 8 * at, detail, 8);
+    }
+    PyBuffer_Release(&keys); PyBuffer_Release(&details);
+    return result;
+}
+
 #define MIX 0x9E3779B97F4A7C15
 #define UNMIX 0xF1DE83E19937733D
 
@@ -207,7 +236,6 @@ static PyObject *encode_words(PyObject *self, PyObject *args) {
     return result;
 }
 
-/* The keys and the details, each as u64. */
 /* The keys and details that claim ascending addresses. */
 static PyObject *claim_words(PyObject *self, PyObject *args) {
     Py_buffer addresses;
@@ -227,6 +255,28 @@ static PyObject *claim_words(PyObject *self, PyObject *args) {
     return result;
 }
 
+FOR_EACH_PROCESSOR static size_t count_bits(const u8 *words, size_t count) {
+    size_t bits = 0;
+    for (size_t i = 0; i < count; i++) bits += __builtin_popcountll(u64_at(words + 8 * i));
+    return bits;
+}
+
+static PyObject *claimed_addresses(PyObject *self, PyObject *args) {
+    Py_buffer keys, details;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "Ky*y*", &seed, &keys, &details)) return NULL;
+    size_t count = Py_MIN(keys.len, details.len) / 8;
+    PyObject *result = PyByteArray_FromStringAndSize(NULL, 8 * count_bits(details.buf, count));
+    u64 *to = result ? (u64 *)PyByteArray_AS_STRING(result) : NULL;
+    for (size_t i = 0; result && i < count; i++) {
+        u64 first = (scramble(u64_at((u8 *)keys.buf + 8 * i), UNMIX) - seed) << 6;
+        for (u64 bits = u64_at((u8 *)details.buf + 8 * i); bits; bits &= bits - 1) *to++ = first | __builtin_ctzll(bits);
+    }
+    PyBuffer_Release(&keys); PyBuffer_Release(&details);
+    return result;
+}
+
+/* The keys and the details, each as u64. */
 static PyObject *decode_words(PyObject *self, PyObject *args) {
     Py_buffer stored;
     unsigned long long seed;
@@ -247,7 +297,9 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
     return result;
 }
 
-#define SQUEEZED_ID_BYTES 13 /* The key, the low three bytes of the detail, and the position. */
+/* An id's claim becomes its key and 22 bits of its detail. Seven bits give the step to its position: five in place of its
+ * slot, and two above the detail. If they are 0, its slot and its position follow. */
+#define SQUEEZED_ID_BYTES 11
 
 /* A value's claim becomes the steps to its word and its position, and then its bits. */
 static PyObject *squeeze(PyObject *self, PyObject *args) {
@@ -259,15 +311,20 @@ static PyObject *squeeze(PyObject *self, PyObject *args) {
     Py_ssize_t count = packed.len / CLAIM_BYTES;
     u8 *first = PyMem_Malloc((MOST_WORD_BYTES + 3) * count + 1), *to = first;
     u64 last_word = 0;
-    uint16_t position, last_position = 0;
+    uint16_t position, last_position = 0, last_slot = 0;
     for (const u8 *at = packed.buf; first && count--; at += CLAIM_BYTES) {
         if (!(slots >> *at % SLOTS & 1)) continue;
+        memcpy(&position, at + 16, 2);
         if (exact) {
-            memcpy(to, at, 11), memcpy(to + 11, at + 16, 2), to += SQUEEZED_ID_BYTES;
+            u32 slot = *at % SLOTS, step = position - last_position;
+            if (step > 127 || slot != last_slot) step = 0;
+            memcpy(to, at, 16);
+            to[0] = *at - slot + step % SLOTS, to[10] = at[10] % 64 + step / SLOTS * 64, to += SQUEEZED_ID_BYTES;
+            if (!step) *to = slot, memcpy(to + 1, &position, 2), to += 3;
+            last_slot = slot, last_position = position;
             continue;
         }
         u64 word = scramble(u64_at(at), UNMIX) - seed;
-        memcpy(&position, at + 16, 2);
         to = put_bits(put_number(put_number(to, word - last_word), (uint16_t)(position - last_position)), u64_at(at + 8));
         last_word = word, last_position = position;
     }
@@ -284,12 +341,17 @@ static PyObject *unsqueeze(PyObject *self, PyObject *args) {
     int exact;
     if (!PyArg_ParseTuple(args, "pKy*n", &exact, &seed, &squeezed, &count)) return NULL;
     const u8 *at = squeezed.buf, *end = at + squeezed.len;
-    int valid = count >= 0 && count <= 1 << 16 && (!exact || squeezed.len == count * SQUEEZED_ID_BYTES);
+    int valid = count >= 0 && count <= 1 << 16;
     PyObject *packed = PyBytes_FromStringAndSize(NULL, valid * count * CLAIM_BYTES);
-    u64 word = 0, position = 0, bits = 0;
+    u64 word = 0, position = 0, bits = 0, slot = 0;
     for (char *to = packed ? PyBytes_AS_STRING(packed) : NULL; packed && valid && count--; to += CLAIM_BYTES) {
         if (exact) {
-            memcpy(to, at, 11), memset(to + 11, 0, 5), memcpy(to + 16, at + 11, 2), at += SQUEEZED_ID_BYTES;
+            if (!(valid = end - at >= SQUEEZED_ID_BYTES)) break;
+            u64 key = u64_at(at), detail = u64_at(at + 3) >> 40, step = key % SLOTS + (detail >> 22) * SLOTS;
+            at += SQUEEZED_ID_BYTES, position += step;
+            if (!step && (valid = end - at >= 3)) slot = *at % SLOTS, position = at[1] | at[2] << 8, at += 3;
+            key += slot - key % SLOTS, detail %= 1 << 22;
+            memcpy(to, &key, 8), memcpy(to + 8, &detail, 8), memcpy(to + 16, &position, 2);
             continue;
         }
         valid = take_number(&at, end, &word) && take_number(&at, end, &position) && take_bits(&at, end, &bits);
@@ -301,14 +363,105 @@ static PyObject *unsqueeze(PyObject *self, PyObject *args) {
     return packed;
 }
 
+static inline u64 word_in(const Py_buffer *column, size_t i) { return u64_at((u8 *)column->buf + i * column->strides[0]); }
+
+/* After their count come the matches, in the order of their queries. Each is the signed step to its address, above a bit
+ * that is set unless its query follows the last. Then come the step to such a query, and a value's bits. */
+static PyObject *squeeze_matches(PyObject *self, PyObject *args) {
+    PyObject *arrays[3], *result = NULL;
+    Py_buffer columns[3] = {0}, *queries = columns, *details = columns + 1, *addresses = columns + 2;
+    int exact, valid = 1;
+    if (!PyArg_ParseTuple(args, "OOOp", arrays, arrays + 1, arrays + 2, &exact)) return NULL;
+    for (int i = 0; valid && i < 3; i++)
+        valid = !PyObject_GetBuffer(arrays[i], columns + i, PyBUF_STRIDES) && columns[i].ndim == 1 && columns[i].itemsize == 8
+                && columns[i].len == queries->len && queries->len / 8 < UINT32_MAX;
+    size_t count = valid ? queries->len / 8 : 0;
+    u64 last = 0, last_query = -1, last_address = 0;
+    for (size_t i = 0; i < count; i++) last = Py_MAX(last, word_in(queries, i)), valid &= !(word_in(addresses, i) >> 62);
+    valid &= last < 1 << 16;
+    u32 *starts = valid ? PyMem_Calloc(last + 2 + count, sizeof(u32)) : NULL, *order = starts ? starts + last + 2 : NULL;
+    u8 *first = starts ? PyMem_Malloc((MOST_WORD_BYTES + 3) * (count + 1)) : NULL, *to = first;
+    if (first) {
+        PyThreadState *unlocked = count > UNLOCKED_IDS ? PyEval_SaveThread() : NULL;
+        for (size_t i = 0; i < count; i++) starts[word_in(queries, i) + 1]++;
+        for (size_t i = 1; i <= last; i++) starts[i] += starts[i - 1];
+        for (size_t i = 0; i < count; i++) order[starts[word_in(queries, i)]++] = i;
+        to = put_number(to, count);
+        for (size_t i = 0; i < count; i++) {
+            u64 query = word_in(queries, order[i]), address = word_in(addresses, order[i]), skips = query - last_query != 1;
+            u64 step = address >= last_address ? 2 * (address - last_address) : 2 * (last_address - address) - 1;
+            to = put_number(to, step << 1 | skips);
+            if (skips) to = put_number(to, query - last_query);
+            if (!exact) to = put_bits(to, word_in(details, order[i]));
+            last_query = query, last_address = address;
+        }
+        if (unlocked) PyEval_RestoreThread(unlocked);
+        result = PyBytes_FromStringAndSize((char *)first, to - first);
+    } else if (valid) PyErr_NoMemory();
+    else if (!PyErr_Occurred()) PyErr_Format(PyExc_ValueError, "these are not the matches of a probe");
+    PyMem_Free(first); PyMem_Free(starts);
+    for (int i = 0; i < 3; i++) PyBuffer_Release(columns + i);
+    return result;
+}
+
+typedef struct { const u8 *at, *end, *places; Py_ssize_t start, place_bytes; u64 count; } Squeezed;
+
+/* Writes one probe's matches into three columns. An id's detail is that which was asked. */
+static int take_matches(Squeezed it, const Py_buffer *asked, int exact, u64 *out, size_t column) {
+    u64 query = -1, address = 0;
+    for (; it.count--; out++) {
+        u64 step = 0;
+        uint16_t place;
+        if (!take_number(&it.at, it.end, &step)) return 0;
+        if (!(step & 1)) query++;
+        else if (!take_number(&it.at, it.end, &query)) return 0;
+        if (query >= (u64)it.place_bytes / 2) return 0;
+        memcpy(&place, it.places + 2 * query, 2);
+        if ((out[0] = it.start + place) >= (u64)asked->len / 8) return 0;
+        if (exact) out[column] = u64_at((u8 *)asked->buf + 8 * out[0]);
+        else if (!take_bits(&it.at, it.end, out + column)) return 0;
+        out[2 * column] = address += step >> 2 ^ -(step >> 1 & 1);
+    }
+    return it.at == it.end;
+}
+
+static PyObject *unsqueeze_matches(PyObject *self, PyObject *args) {
+    PyObject *tuples, *result = NULL;
+    Py_buffer asked;
+    int exact, valid = 1;
+    if (!PyArg_ParseTuple(args, "O!y*p", &PyTuple_Type, &tuples, &asked, &exact)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(tuples), length;
+    size_t total = 0;
+    Squeezed *all = PyMem_Calloc(count + 1, sizeof(Squeezed));
+    for (Squeezed *it = all; all && valid && it < all + count; total += it++->count) {
+        valid = PyArg_ParseTuple(PyTuple_GET_ITEM(tuples, it - all), "y#ny#", &it->at, &length, &it->start, &it->places, &it->place_bytes);
+        valid = valid && take_number(&it->at, it->end = it->at + length, &it->count) && it->count <= (u64)length;
+    }
+    if (all && valid && (result = PyByteArray_FromStringAndSize(NULL, 3 * 8 * total))) {
+        u64 *out = (u64 *)PyByteArray_AS_STRING(result);
+        PyThreadState *unlocked = total > UNLOCKED_IDS ? PyEval_SaveThread() : NULL;
+        for (Squeezed *it = all; valid && it < all + count; out += it++->count) valid = take_matches(*it, &asked, exact, out, total);
+        if (unlocked) PyEval_RestoreThread(unlocked);
+    }
+    if (!all) PyErr_NoMemory();
+    else if (!valid && !PyErr_Occurred()) Py_XSETREF(result, PyErr_Format(PyExc_ValueError, "squeezed matches are malformed"));
+    PyMem_Free(all);
+    PyBuffer_Release(&asked);
+    return result;
+}
+
 static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS},
                                 {"has_repeats", has_repeats, METH_VARARGS},
                                 {"pack_claims", pack_claims, METH_VARARGS},
                                 {"encode_words", encode_words, METH_VARARGS},
                                 {"claim_words", claim_words, METH_VARARGS},
                                 {"decode_words", decode_words, METH_VARARGS},
+                                {"claimed_addresses", claimed_addresses, METH_VARARGS},
+                                {"divide", divide, METH_VARARGS},
                                 {"squeeze", squeeze, METH_VARARGS},
                                 {"unsqueeze", unsqueeze, METH_VARARGS},
+                                {"squeeze_matches", squeeze_matches, METH_VARARGS},
+                                {"unsqueeze_matches", unsqueeze_matches, METH_VARARGS},
                                 {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

@@ -5,8 +5,9 @@ of a 128-bit keyed hash. A producer's values claim a *word* of 64 neighbouring a
 producer and the word, the detail has a bit for each address, and the position is that of the first value.
 """
 
+from array import array
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
@@ -31,7 +32,6 @@ NO_TWINS = np.zeros((2, 0), np.int64)
 
 _SIDES: tuple[Literal["left", "right"], ...] = "left", "right"
 _MIX = 0x9E3779B97F4A7C15
-_UNMIX = pow(_MIX, -1, 2**64)
 
 
 class Claims(NamedTuple):
@@ -148,8 +148,19 @@ class Matches(NamedTuple):
 def claim_ids(secret: bytes, ids: pa.StringArray) -> Claims:
     _, offsets, text = ids.buffers()
     bounds = np.frombuffer(offsets, np.int32, len(ids) + 1, ids.offset * 4) if len(ids) else bytes(4)
-    keys, details = np.frombuffer(_native.hash_strings(secret, bounds, text or b""), np.uint64).reshape(2, -1)
-    return Claims(keys, details, exact=True)
+    return claim_texts(secret, bounds, text or b"")
+
+
+def claim_keys(secret: bytes, keys: list[str]) -> Claims:
+    """`claim_ids` for a few, which would take longer to become an array."""
+    encoded = list(map(str.encode, keys))
+    return claim_texts(secret, array("i", accumulate(map(len, encoded), initial=0)), b"".join(encoded))
+
+
+def claim_texts(secret: bytes, offsets: object, text: object) -> Claims:
+    """`claim_ids`, given the buffers of their array."""
+    halves = np.frombuffer(_native.hash_strings(secret, offsets, text), np.uint64)
+    return Claims(halves[: (count := len(halves) // 2)], halves[count:], True)
 
 
 def claim_addresses(producer: str, addresses: I64) -> Claims:
@@ -163,19 +174,17 @@ def word_keys(producer: str, words: I64) -> U64:
 
 def claimed_addresses(producer: str, claims: Claims) -> I64:
     """The inverse of `claim_addresses`."""
-    which, bits = set_bits(claims.details)
-    return _words(producer, claims)[which] << 6 | bits
+    return np.frombuffer(_native.claimed_addresses(_seed_of(producer), *_halves(claims)), np.int64)
 
 
 def pack_claims(claims: Claims) -> tuple[memoryview, list[int]]:
     """A segment's claims in 18 bytes each, in the order of their slots. Then the bounds of the slots."""
-    halves = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
-    packed, ends = _native.pack_claims(*halves, claims.exact)
+    packed, ends = _native.pack_claims(*_halves(claims), claims.exact)
     return memoryview(packed), [0, *memoryview(ends).cast("I")]
 
 
 def squeeze(producer: str | None, packed: bytes | bytearray | memoryview, slots: int) -> bytes:
-    """What the index needs of the packed claims in these slots: 13 bytes of an id, and about 5 of a scattered value.
+    """What the index needs of the packed claims in these slots: 11 bytes of an id, and about 5 of a scattered value.
 
     `producer` is None for ids.
     """
@@ -187,9 +196,28 @@ def unsqueeze(producer: str | None, squeezed: bytes | memoryview, count: int) ->
     return _native.unsqueeze(producer is None, _seed_of(producer or ""), squeezed, count)
 
 
+def divide(claims: Claims, owners: bytes) -> list[tuple[int, bytes, bytes, bytes]]:
+    """Up to 65,536 claims, by the owners of their slots: each that has any, its keys, details and 16-bit places.
+
+    Of an id's detail it gives only the low half.
+    """
+    return _native.divide(*_halves(claims), claims.exact, owners)
+
+
+def squeeze_matches(found: Matches, exact: bool) -> bytes:
+    """The queries, details and addresses. An id takes one byte if its row lies near that of the id before."""
+    return _native.squeeze_matches(found.queries, found.details, found.addresses, exact)
+
+
+def unsqueeze_matches(probes: Iterable[tuple[bytes, int, bytes]], asked: Claims) -> Matches:
+    """Join the squeezed matches of parts of some claims. Each comes with a start, and its places from `divide`."""
+    columns = _native.unsqueeze_matches(tuple(probes), np.ascontiguousarray(asked.details), asked.exact)
+    queries, details, addresses = np.frombuffer(columns, np.int64).reshape(3, -1)
+    return Matches(queries, details.view(np.uint64), addresses)
+
+
 def encode_words(producer: str, claims: Claims) -> bytes:
-    halves = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
-    return _native.encode_words(_seed_of(producer), *halves)
+    return _native.encode_words(_seed_of(producer), *_halves(claims))
 
 
 def decode_words(producer: str, stored: bytes | bytearray | memoryview) -> Claims:
@@ -242,8 +270,8 @@ def grouped(labels: I64) -> list[tuple[int, I64]]:
     return [(int(labels[order[start]]), order[start:stop]) for start, stop in pairwise([*starts, len(order)])]
 
 
-def _words(producer: str, claims: Claims) -> I64:
-    return (_scramble(claims.keys, _UNMIX) - _seed(producer)).view(np.int64)
+def _halves(claims: Claims) -> tuple[U64, U64]:
+    return np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
 
 
 def _seed(producer: str) -> np.uint64:

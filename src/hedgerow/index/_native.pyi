@@ -14,6 +14,10 @@ def new_table(capacity_bits: int, /) -> object: ...
 def clear(table: object, slots: int, faults_in: bool = False, /) -> None:
     """`faults_in` touches even a new table's heads, which its first segments would otherwise wait for."""
 
+def release(table: object, /) -> None:
+    """Gives the memory of its claims to other tables. It must be cleared before it is used again."""
+
+def free_released() -> None: ...
 def add(
     table: object, segments_before: int, segments: list[tuple[_Buffer, bool]], /
 ) -> list[tuple[int, bool]]:

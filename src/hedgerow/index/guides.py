@@ -11,7 +11,7 @@ from hedgerow.index.run import Damaged, Run
 from hedgerow.index.slots import Slots
 
 LANES = 16
-_LEAST_RUNS = 4
+_LEAST_RUNS = 2
 _SLACK = 1.1
 """A full table has a little more than its room."""
 
@@ -45,8 +45,11 @@ class Guides:
     def assign(self, runs: Iterable[Run]) -> tuple[Guide, list[Run]] | None:
         """Choose some runs that are due to be added to a guide. Those of a guide that is outgrown move to a larger."""
         sizes = guided_sizes()
-        fit = [run for run in runs if run.id_count and run.size in sizes and run.slots == self._slots]
+        fit = [run for run in runs if run.id_count and run.size < sizes.stop and run.slots == self._slots]
         fit.sort(key=lambda run: run.first)
+        # Small runs are soon merged away, unless a large one follows.
+        while fit and fit[-1].size not in sizes:
+            fit.pop()
         if not (chosen := [run for run in fit if run not in self._guides]):
             return None
         guide = next((self._guides[run] for run in reversed(fit) if run in self._guides), None)

@@ -11,6 +11,7 @@ from hedgerow.storage.objects import Bytes
 
 Matter: TypeAlias = Callable[[I64], Awaitable[Mask]]
 """Says in which of some segments the caller needs to know the matches."""
+NO_MATCHES = Matches.unpack(b"")
 
 
 class Index(ABC):

@@ -42,7 +42,7 @@ _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
 _LOST_RETRY_SECONDS = 5
-_SPARE_SECONDS = 15
+_SPARE_SECONDS = 30
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
 _OPEN_SECONDS, _FEW_SEGMENTS = 10, 64
 """A table of many small writes is saved this soon. After a restart, each unsaved one costs a read."""
@@ -94,6 +94,7 @@ class Shard(Index):
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
         self._open_until = math.inf
+        self._freeing: asyncio.TimerHandle | None = None
         self._prepared_after = 0
         """The first segment of the last table whose successor has been prepared."""
         self._runs: dict[Path, Run] = {}
@@ -279,6 +280,8 @@ class Shard(Index):
             return
         began = monotonic()
         self._unions.drop_idle()
+        if self._signatures.is_worn:
+            self._signatures = Signatures(it.roster for it in self._cover.pieces | {*self._runs.values()})
         if len(self._cover.closed_tables()) >= _WAITING_TABLES:
             await self._start(self._save)
         first, slots, saved = self.position + 1, self._cover.lagging, monotonic()
@@ -401,7 +404,9 @@ class Shard(Index):
                 )
                 self._start(self._merge)
                 if self._is_lasting:
-                    asyncio.get_running_loop().call_later(_SPARE_SECONDS, table.free_spare)
+                    if self._freeing:
+                        self._freeing.cancel()
+                    self._freeing = asyncio.get_running_loop().call_later(_SPARE_SECONDS, table.free_spare)
 
     async def _merge(self) -> None:
         with self._scratch("merge") as scratch:

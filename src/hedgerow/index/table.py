@@ -23,7 +23,7 @@ _MOST_SEGMENTS_SCALE = 8
 _SHARE = 4
 
 _spare: deque[tuple[int, object]] = deque(maxlen=1)
-"""The memory of a table that is gone. Faulting in fresh memory would cost more than filling it."""
+"""The heads of a table that is gone. Faulting in fresh memory would cost more than filling it."""
 _ready: deque[tuple[int, object]] = deque(maxlen=1)
 """Memory that has been cleared for the next table."""
 
@@ -63,6 +63,12 @@ def prepare(room: Room) -> None:
 
 def free_spare() -> None:
     _spare.clear()
+    _native.free_released()
+
+
+def _keep_spare(bits: int, native: object) -> None:
+    _native.release(native)
+    _spare.append((bits, native))
 
 
 def _memory_for(room: Room) -> object:
@@ -93,7 +99,7 @@ class Memtable:
         self._roster: Roster | None = None
         self.native = _memory_for(self._room)
         _native.clear(self.native, slots)
-        weakref.finalize(self, _spare.append, (self._room.bits, self.native)).atexit = False
+        weakref.finalize(self, _keep_spare, self._room.bits, self.native).atexit = False
 
     @property
     def is_full(self) -> bool:

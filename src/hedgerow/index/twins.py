@@ -2,7 +2,7 @@
 
 import sys
 from bisect import bisect, bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -17,6 +17,7 @@ KEPT_HOLDERS = 1 << 14
 """Of those in a run that have no twin yet, the newest. The first rerun of an older one adds its claims again.
 It must be at least `checkpoints.KEPT`."""
 _MARKS = 1 << 22
+_MOST_NOTED = 1 << 19
 _MANY_TWINS = 1024
 
 
@@ -109,21 +110,33 @@ class Roster:
 class Signatures:
     """A filter of those that any holder has had, which spares most segments a search of every roster."""
 
-    def __init__(self) -> None:
-        self._marks = np.zeros(_MARKS, bool)
+    def __init__(self, rosters: Iterable[Roster] = ()) -> None:
+        self._marks = np.zeros(_MARKS, np.uint8).data
+        self._noted = 0
+        for each in rosters:
+            self.note_all(each)
+
+    @property
+    def is_worn(self) -> bool:
+        """Rosters let old holders go, so a new filter would have far fewer marks."""
+        return self._noted > _MOST_NOTED
 
     def note(self, signature: bytes) -> None:
-        self._marks[_mark_of(signature)] = True
+        mark = _mark_of(signature)
+        self._marks[mark >> 3] |= 1 << (mark & 7)
+        self._noted += 1
 
     def note_all(self, roster: Roster) -> None:
-        self._marks[np.asarray(roster.halves) % _MARKS] = True
+        marks = np.asarray(roster.halves) % (8 * _MARKS)
+        np.bitwise_or.at(np.asarray(self._marks), marks >> 3, (1 << (marks & 7)).astype(np.uint8))
 
     def __contains__(self, signature: bytes) -> bool:
-        return bool(self._marks[_mark_of(signature)])
+        mark = _mark_of(signature)
+        return bool(self._marks[mark >> 3] >> (mark & 7) & 1)
 
 
 def _mark_of(signature: bytes) -> int:
-    return int.from_bytes(signature[:8], sys.byteorder) % _MARKS
+    return int.from_bytes(signature[:8], sys.byteorder) % (8 * _MARKS)
 
 
 class Families:
@@ -167,7 +180,7 @@ class Families:
         return found._replace(twins=self.of(np.append(found.numbers(), found.unlisted))) if self else found
 
     def with_twins(self, numbers: set[int]) -> list[int]:
-        return sorted(numbers.union(*map(self._family, numbers)))
+        return sorted(numbers.union(*map(self._family, numbers)) if self else numbers)
 
     def wholly_among(self, numbers: I64) -> I64:
         """Those of these segments whose twins are all among them too."""

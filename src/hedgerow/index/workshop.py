@@ -16,6 +16,8 @@ T = TypeVar("T")
 
 _INLINE_CLAIMS = 1 << 15
 """Larger work goes to a thread. For smaller, that costs more than it frees, unless the loop is busy."""
+_TINY_CLAIMS = 512
+"""To hand so few to a thread costs even a busy loop more than their work, and makes them wait for larger work."""
 _INLINE_SHARE = 0.3
 _BURST_SECONDS = 0.02
 """The loop of a lasting shard gives native work that share of any time this long."""
@@ -36,7 +38,7 @@ class Workshop:
     def __init__(self, folder: Path, is_lasting: bool) -> None:
         self._folder = folder
         self._is_lasting = is_lasting
-        self._threaded_until = 0.0
+        self._threaded_until = self._busy_until = 0.0
         self._blocks_read = self._threads = 0
         self._waiting: deque[_Waiting] = deque()
         self._lane = asyncio.Lock()
@@ -63,14 +65,15 @@ class Workshop:
         return await waiting.answer
 
     def _is_cheap(self, claims: int) -> bool:
-        return claims <= _INLINE_CLAIMS and monotonic() >= self._threaded_until
+        most = _TINY_CLAIMS if (now := monotonic()) < self._busy_until else _INLINE_CLAIMS
+        return claims <= most and now >= self._threaded_until
 
     def _inline(self, work: Callable[..., T], *args: Any) -> T:
         began = monotonic()
         result = work(*args)
         seconds = monotonic() - began
         if self._is_lasting:
-            self._threaded_until = max(self._threaded_until, began - _BURST_SECONDS) + seconds / _INLINE_SHARE
+            self._busy_until = max(self._busy_until, began - _BURST_SECONDS) + seconds / _INLINE_SHARE
         if seconds > _SLOW_SECONDS:
             before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
             if self._blocks_read > before:

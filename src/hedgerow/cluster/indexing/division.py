@@ -3,9 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from functools import partial
-from typing import TypeAlias
-
-import numpy as np
+from typing import NamedTuple
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import protocol
@@ -13,17 +11,26 @@ from hedgerow.cluster.indexing.batches import Batches, Beat
 from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Crowd, Found, Part, Probe, Rivals
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, SLOTS, Claims, Matches
+from hedgerow.format.claims import I64, SLOTS, Claims, Matches, divide, unsqueeze_matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.slots import ALL, members
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, offload
 
-_Share: TypeAlias = tuple[Part, Probe, I64 | None]
-"""A part's share of some claims, and where those lie among them all."""
-
 _CROWD_HEDGE_SECONDS = 1.5
+_MOST_GROWTH = 8
+"""Of the usual squeezed matches, when they are unsqueezed."""
+
+
+class _Portion(NamedTuple):
+    """What one part is asked of some claims."""
+
+    part: Part
+    probe: Probe
+    start: int
+    places: bytes
+    """Where the probe's claims lie among them all: 16 bits for each, counted from `start`."""
 
 
 class Division:
@@ -35,10 +42,9 @@ class Division:
         self._peers, self._incarnation = peers, incarnation
         self.parts = parts
         self._batches = Batches(peers, holders, parts, incarnation, beat)
-        self._owners = np.zeros(SLOTS, np.uint8)
+        owners = {slot: at for at, part in enumerate(parts) for slot in members(part.slots)}
+        self._owners = bytes(owners[slot] for slot in range(SLOTS))
         """For each slot, the position of its part."""
-        for position, part in enumerate(parts):
-            self._owners[members(part.slots)] = position
 
     async def rebuild(self) -> None:
         await asyncio.gather(
@@ -60,18 +66,18 @@ class Division:
     async def matches(self, claims: Claims, upto: int) -> Matches | None:
         found = []
         for step in self._divide(claims, upto):
-            answers = await self._batches.probes([(part, probe) for part, probe, _ in step])
-            for answer, (*_, places) in zip(answers, step, strict=True):
+            answers = await self._batches.probes([(it.part, it.probe) for it in step])
+            for portion, answer in zip(step, answers, strict=True):
                 if answer is None:
                     return None
-                found.append(answer.matches(claims, places))
-        return await _join(found)
+                found.append((portion, answer))
+        return await _join(claims, found)
 
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         """Every front sends a part's crowds to the same holder, so that the others stay quick."""
 
-        async def ask(share: _Share) -> Matches:
-            part, probe, places = share
+        async def ask(portion: _Portion) -> tuple[_Portion, Found]:
+            part, probe, *_ = portion
             request = Crowd(
                 self._incarnation,
                 part.slots,
@@ -81,23 +87,25 @@ class Division:
             )
             nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
             attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
-            answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)
-            return answer.matches(claims, places)
+            return portion, await first_answer(attempts, _CROWD_HEDGE_SECONDS)
 
-        return await _join(
-            [each for step in self._divide(claims, upto) for each in await map_limited(ask, step)]
-        )
+        steps = self._divide(claims, upto)
+        return await _join(claims, [each for step in steps for each in await map_limited(ask, step)])
 
-    def _divide(self, claims: Claims, upto: int) -> Iterator[list[_Share]]:
+    def _divide(self, claims: Claims, upto: int) -> Iterator[list[_Portion]]:
         """Steps of bounded size."""
-        if len(self.parts) == 1 and len(claims.keys) <= protocol.PROBE_CLAIMS:
-            yield [(self.parts[0], Probe.of(claims, upto), None)]
-            return
         for start in range(0, len(claims.keys), protocol.PROBE_CLAIMS):
-            owners = self._owners.take(claims.take(slice(start, start + protocol.PROBE_CLAIMS)).slots())
-            divided = ((part, start + np.flatnonzero(owners == at)) for at, part in enumerate(self.parts))
-            yield [(part, Probe.of(claims.take(own), upto), own) for part, own in divided if len(own)]
+            some = claims.take(slice(start, start + protocol.PROBE_CLAIMS))
+            yield [
+                _Portion(self.parts[at], Probe(upto, claims.exact, keys, details), start, places)
+                for at, keys, details, places in divide(some, self._owners)
+            ]
 
 
-async def _join(parts: list[Matches]) -> Matches:
-    return await offload(sum(each.addresses.nbytes for each in parts[1:]), Matches.join, parts)
+async def _join(asked: Claims, found: list[tuple[_Portion, Found]]) -> Matches:
+    squeezed = [(answer.squeezed, it.start, it.places) for it, answer in found]
+    size_bytes = sum([len(each[0]) for each in squeezed]) * _MOST_GROWTH
+    matches = await offload(size_bytes, unsqueeze_matches, squeezed, asked)
+    if rests := [it.rest() for _, it in found if it.twins or it.unlisted or it.lacking]:
+        return Matches(*matches[:3], *Matches.join(rests)[3:])
+    return matches

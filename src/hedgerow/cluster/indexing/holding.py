@@ -5,34 +5,18 @@ import logging
 from contextlib import suppress
 from time import monotonic
 
-import numpy as np
-
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing import folders
+from hedgerow.cluster.indexing import answering, folders
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
-from hedgerow.cluster.indexing.protocol import (
-    Answers,
-    Crowd,
-    Found,
-    Probe,
-    Questions,
-    Rivals,
-)
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import Claims, Matches
-from hedgerow.format.segment import CLAIM
 from hedgerow.index import histories
 from hedgerow.index.feed import Log
-from hedgerow.index.shard import Shard, Written
+from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
-from hedgerow.storage.objects import Absent
-from hedgerow.util.tasks import abandon, offload, spawn
+from hedgerow.util.tasks import abandon, spawn
 
-_MAX_LAG = 5000
-"""A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
-_WAIT_SECONDS = 5
 _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 1
 _CATCH_UP_SECONDS = 1
@@ -47,6 +31,7 @@ class Holding:
         self.folder = folders.prepare(peers.live.me, history, slots)
         self.feed = HearingFeed(log, slots, helpers)
         self.shard = Shard(self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._stop_copying)
+        self.answerer = answering.Answerer(self.feed, self.shard)
         self._copier = Copier(peers, history, slots, self.shard, self.folder)
         self._furthest = 0
         self._may_copy = True
@@ -70,8 +55,8 @@ class Holding:
                 logger.warning("the index waits at segment %d: %s", before, error)
             else:
                 position = self.shard.position
-                has_lost_files = self._furthest - position > _MAX_LAG
-                is_behind = self.feed.wanted - position > _MAX_LAG
+                has_lost_files = self._furthest - position > answering.MAX_LAG
+                is_behind = self.feed.wanted - position > answering.MAX_LAG
                 self._may_copy |= self.feed.is_live and not is_behind
                 if (
                     (not warming or has_lost_files or is_behind)
@@ -113,49 +98,3 @@ class Holding:
         """The others may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
         self._furthest, self._may_copy = 0, False
         abandon(self._copying)
-
-    async def answer(self, asked: Questions) -> Answers:
-        upto = max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
-        self._admit(upto)
-        written = [self._written(each) for each in asked.rivals]
-        await self._reach(upto)
-        met, found = await self.shard.answer(upto, written, [each.claims() for each in asked.probes])
-        return Answers(
-            met, [it and await _encode(it, probe) for it, probe in zip(found, asked.probes, strict=True)]
-        )
-
-    def _written(self, asked: Rivals) -> Written:
-        segment = asked.segment
-        self.feed.learn(asked.number, segment)
-        if asked.claims is not None:
-            self.feed.hear({segment.object: asked.claims})
-        if (packed := self.feed.heard(segment)) is None:
-            raise Absent("it has not heard those claims")
-        stored = np.frombuffer(packed, CLAIM)
-        return Written(
-            segment.object, Claims(stored["key"], stored["detail"], segment.claims_ids), asked.upto
-        )
-
-    async def crowd(self, asked: Crowd) -> Found:
-        self._admit((probe := asked.probe).upto)
-        await self._reach(probe.upto)
-        left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
-        return await _encode(await self.shard.crowd(probe.claims(), probe.upto, left_out), probe)
-
-    def _admit(self, upto: int) -> None:
-        self.feed.hurry(upto)
-        if upto - self.shard.position > _MAX_LAG:
-            raise Unavailable(f"the index is catching up: at segment {self.shard.position} of {upto}")
-
-    async def _reach(self, upto: int) -> None:
-        if upto <= self.shard.position:
-            return
-        try:
-            async with asyncio.timeout(_WAIT_SECONDS):
-                await self.shard.reach(upto)
-        except TimeoutError:
-            raise Unavailable(f"the index is slow to reach segment {upto}") from None
-
-
-async def _encode(found: Matches, asked: Probe) -> Found:
-    return await offload(found.addresses.nbytes, Found.of, found, asked.exact)

@@ -12,8 +12,9 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Hint
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.settings.config import Node
-from hedgerow.format.claims import I64, Claims, Matches
+from hedgerow.format.claims import Claims, Matches, squeeze_matches
 from hedgerow.format.segment import Segment
+from hedgerow.index.interface import NO_MATCHES
 from hedgerow.index.run import Extent
 from hedgerow.index.slots import Slots
 
@@ -84,11 +85,6 @@ class Probe(Struct, array_like=True, gc=False):
     details: bytes
     """For ids, only their low halves."""
 
-    @classmethod
-    def of(cls, claims: Claims, upto: int) -> "Probe":
-        details = claims.details.astype(np.uint32) if claims.exact else claims.details
-        return cls(upto, claims.exact, claims.keys.tobytes(), details.tobytes())
-
     def claims(self) -> Claims:
         details = np.frombuffer(self.details, np.uint32 if self.exact else np.uint64)
         return Claims(np.frombuffer(self.keys, np.uint64), details.astype(np.uint64, copy=False), self.exact)
@@ -118,32 +114,21 @@ class Wanted(Addressed, array_like=True, gc=False):
 
 
 class Found(Struct, array_like=True, gc=False):
-    """`Matches`. The details of exact ones are those of their queries."""
+    """`Matches`."""
 
-    queries: bytes
-    details: bytes
-    addresses: bytes
+    squeezed: bytes
     twins: bytes
     unlisted: bytes
     lacking: bytes
 
     @classmethod
     def of(cls, found: Matches, exact: bool) -> "Found":
-        queries, details = found.queries.astype(np.uint16), found.details[: 0 if exact else None]
-        return cls(*(each.tobytes() for each in (queries, details, *found[2:])))
+        return cls(squeeze_matches(found, exact), *(each.tobytes() for each in found[3:]))
 
-    def matches(self, asked: Claims, places: I64 | None) -> Matches:
-        """`places` says where the probe's claims lie among those `asked`."""
-        queries = np.frombuffer(self.queries, np.uint16).astype(np.int64)
-        queries = queries if places is None else places[queries]
-        return Matches(
-            queries,
-            asked.details[queries] if asked.exact else np.frombuffer(self.details, np.uint64),
-            np.frombuffer(self.addresses, np.int64),
-            np.frombuffer(self.twins, np.int64).reshape(2, -1),
-            np.frombuffer(self.unlisted, np.int64),
-            np.frombuffer(self.lacking, np.int64),
-        )
+    def rest(self) -> Matches:
+        """All but what is squeezed."""
+        twins, *others = (np.frombuffer(it, np.int64) for it in (self.twins, self.unlisted, self.lacking))
+        return Matches(*NO_MATCHES[:3], twins.reshape(2, -1), *others)
 
 
 class Answers(Struct, array_like=True, gc=False):

@@ -13,6 +13,7 @@ from typing import NoReturn, TypeVar
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import folders, protocol
+from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
 from hedgerow.cluster.indexing.protocol import Addressed, Announcement, Offer
@@ -36,8 +37,8 @@ class ShardServer:
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
-            **protocol.ASK.served_by(partial(self._answer, Holding.answer)),
-            **protocol.CROWD.served_by(partial(self._answer, Holding.crowd)),
+            **protocol.ASK.served_by(partial(self._answer, Answerer.answer)),
+            **protocol.CROWD.served_by(partial(self._answer, Answerer.crowd)),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).shard.rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(self._position),
@@ -80,9 +81,9 @@ class ShardServer:
     def _open(self, slots: Slots) -> Holding:
         return Holding(self._peers, self._history, slots, self._log, self._helpers)
 
-    async def _answer(self, work: Callable[[Holding, Asked], Awaitable[T]], asked: Asked) -> T:
+    async def _answer(self, work: Callable[[Answerer, Asked], Awaitable[T]], asked: Asked) -> T:
         await self._live.confirm(asked.voters_term)
-        return await work(self._holding(asked), asked)
+        return await work(self._holding(asked).answerer, asked)
 
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:

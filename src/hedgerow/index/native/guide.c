@@ -54,7 +54,7 @@ static inline u32 lanes_with(const u16 *cells, u64 key) {
 
 static void add_claims(Guide *guide, int lane, const Claim *claims, size_t count) {
     for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, cells_of(guide, claims[i].key));
+        PREFETCH_AHEAD(i, count, cells_of(guide, claims[i].key));
         u16 *cells = cells_of(guide, claims[i].key);
         for (u64 hash = hash_of(claims[i].key), n = 0; n < 4; n++, hash /= LINE_CELLS)
             __atomic_store_n(cells + hash % LINE_CELLS, cells[hash % LINE_CELLS] | 1 << lane, __ATOMIC_RELAXED);

@@ -118,7 +118,7 @@ static int search_tags(const Run *run, const Queries *queries, Probe *probe) {
     Spill *spills = reserve(&probe->spills, count * sizeof(Spill)), *spill = spills;
     if (!pass || !spills) return FAILED;
     for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, run->mapping + tags_offset(run, queries->first[i].key));
+        PREFETCH_AHEAD(i, count, run->mapping + tags_offset(run, queries->first[i].key));
         const Query *query = queries->first + i;
         if (!visit(run, query, tags_offset(run, query->key), &pass, &spill)) return DAMAGED;
     }

@@ -28,6 +28,13 @@ typedef uint64_t u64;
     for (size_t i = start; i < start + length; i++) burst[i - start] = address; \
     for (size_t step = 0; step < length; step++) __builtin_prefetch(burst[step]); } while (0)
 
+/* The same for a loop whose steps take as long as their misses. It keeps ahead, so that work and misses overlap. */
+#define STRIDE 16
+#define PREFETCH_AHEAD(i, count, address) do { \
+    if (i % STRIDE) break; \
+    size_t start = i ? i + 2 * STRIDE : 0, stop = Py_MIN(i + 3 * STRIDE, count); \
+    for (size_t i = start; i < stop; i++) __builtin_prefetch(address); } while (0)
+
 enum { VALUES, IDS, KINDS };
 
 /* Here a key is turned so that its slot is on top. */
@@ -43,6 +50,7 @@ static inline u64 word_of(u64 key) {
 
 typedef struct { u64 key, detail, address; } Claim;
 typedef struct { u64 key, detail, position; } Query;
+typedef struct __attribute__((packed)) { u64 key, detail; u16 position; } Stored; /* As in format/segment.py. */
 typedef struct { const Query *first, *end; int kind; } Queries;
 
 /* What a table or a run holds. */
@@ -113,6 +121,7 @@ typedef struct {
     u64 floor; /* Claims with a lower address are ignored, because the link before has them. */
     Guide *guide; /* If it has one. */
     int lane;
+    int is_checked; /* During this call, its file has been found whole, and SIGBUS is being caught. */
 } Source;
 
 /* The claims of one probe. */
@@ -134,6 +143,9 @@ int sort_claims(Claim *claims, size_t count, Buffer *scratch);
 void *map_zeros(size_t bytes);
 Table *table_new(u32 capacity_bits);
 void table_free(Table *table);
+void table_release(Table *table);
+void free_spare_slabs(void);
+int table_reserve(Table *table, size_t claims);
 void table_clear(Table *table, u32 slots, int faults_in);
 const Contents *table_contents(const Table *table);
 u32 table_part_bits(const Table *table);
@@ -154,7 +166,7 @@ int run_open(int file, u64 first, u64 last, u32 slots, Run **run);
 int run_load(Run *run);
 void run_close(Run *run);
 const Contents *contents_of(const Source *source);
-int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);
+int chain_probe(Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);
 
 /* write.c */
 typedef struct {

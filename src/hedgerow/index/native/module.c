@@ -58,6 +58,18 @@ static PyObject *clear(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *release(PyObject *self, PyObject *capsule) {
+    Table *table;
+    if (!as_table(capsule, &table)) return NULL;
+    table_release(table);
+    Py_RETURN_NONE;
+}
+
+static PyObject *free_released(PyObject *self, PyObject *nothing) {
+    free_spare_slabs();
+    Py_RETURN_NONE;
+}
+
 typedef struct { Py_buffer stored; int exact, are_new; Py_ssize_t added; } Arrival;
 
 static PyObject *add(PyObject *self, PyObject *args) {
@@ -70,11 +82,15 @@ static PyObject *add(PyObject *self, PyObject *args) {
     if (!all) return PyErr_NoMemory();
     while (parsed < count && PyArg_ParseTuple(PyList_GET_ITEM(list, parsed), "y*p", &all[parsed].stored, &all[parsed].exact)) parsed++;
     if (parsed == count) {
+        size_t bytes = 0;
+        int outcome;
+        for (Py_ssize_t i = 0; i < count; i++) bytes += all[i].stored.len;
         Py_BEGIN_ALLOW_THREADS
-        for (Arrival *it = all; done < count; it++, done++)
+        outcome = table_reserve(table, bytes / sizeof(Stored));
+        for (Arrival *it = all; outcome == DONE && done < count; it++, done++)
             if ((it->added = table_add(table, segment + done, it->exact ? IDS : VALUES, it->stored.buf, it->stored.len, &it->are_new)) < 0) break;
         Py_END_ALLOW_THREADS
-        result = done == count ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "the table is full");
+        if (succeeded(outcome, 0)) result = done == count ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "the table is full");
     }
     for (Py_ssize_t i = 0; result && i < count; i++) {
         PyObject *outcome = Py_BuildValue("nN", all[i].added, PyBool_FromLong(all[i].are_new));
@@ -233,7 +249,7 @@ static int sift(Buffer *found) {
     return DONE;
 }
 
-static int find(const Source *sources, int count, Search *it, const Asked *asked, u64 most_matches, int *culprit) {
+static int find(Source *sources, int count, Search *it, const Asked *asked, u64 most_matches, int *culprit) {
     it->found.used = it->sifted = 0; it->found.most = SIFTED_BYTES; it->found.sift = sift;
     it->matches_left = most_matches;
     int outcome = chain_probe(sources, count, asked, &it->found, culprit);
@@ -242,7 +258,7 @@ static int find(const Source *sources, int count, Search *it, const Asked *asked
 }
 
 /* A sample of a large search shows most crowds, for a small part of the cost. */
-static int run_search(const Source *sources, int count, Search *it, int *culprit) {
+static int run_search(Source *sources, int count, Search *it, int *culprit) {
     if (!it->crowd) return find(sources, count, it, &it->asked, UINT64_MAX, culprit);
     size_t cells = cells_in(&it->asked), step = it->asked.count / SAMPLE;
     if (cells > LEAST_CELLS && step >= SAMPLE) {
@@ -287,7 +303,8 @@ static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear"
                                 {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
                                 {"unite", unite, METH_VARARGS},         {"word", word, METH_VARARGS},
                                 {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS},
-                                {"load", load_run, METH_VARARGS},       {NULL}};
+                                {"load", load_run, METH_VARARGS},       {"release", release, METH_O},
+                                {"free_released", free_released, METH_NOARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

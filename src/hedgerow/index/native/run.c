@@ -125,7 +125,6 @@ static void catch_bus_errors(void) {
 }
 
 static int run_probe(const Source *source, const Queries *queries, Probe *probe) {
-    if (!probe->catches++) catch_bus_errors();
     if (sigsetjmp(probing.escape, 0)) return probing.run = NULL, DAMAGED;
     probing.run = source->run;
     int outcome = (queries->kind == IDS ? ids_probe : values_probe)(source, queries, probe);
@@ -133,16 +132,22 @@ static int run_probe(const Source *source, const Queries *queries, Probe *probe)
     return outcome;
 }
 
+static int may_touch(Source *source, Probe *probe) {
+    if (source->is_checked) return 1;
+    if (!probe->catches++) catch_bus_errors();
+    return source->is_checked = is_whole(source->run);
+}
+
 /* Probes each stretch of neighbouring slots at once. */
-static int source_probe(const Source *source, const Query *sorted, const size_t *starts, int kind, Probe *probe) {
-    int outcome = DONE, is_checked = 0;
+static int source_probe(Source *source, const Query *sorted, const size_t *starts, int kind, Probe *probe) {
+    int outcome = DONE;
     if (source->run && !source->run->header.planned[kind]) return DONE;
     for (u64 left = source->slots, rest; outcome == DONE && left; left &= rest) {
         rest = left + (left & -left);
         Queries queries = {sorted + starts[__builtin_ctzll(left)], sorted + starts[__builtin_ctzll(rest)], kind};
         if (queries.first == queries.end) continue;
         if (source->table) outcome = table_probe(source, &queries, probe->found);
-        else if (!is_checked++ && !is_whole(source->run)) outcome = DAMAGED;
+        else if (!may_touch(source, probe)) outcome = DAMAGED;
         else outcome = run_probe(source, &queries, probe);
     }
     return outcome;
@@ -158,7 +163,7 @@ static void find_starts(const Query *queries, size_t count, size_t starts[SLOTS 
 /* Where the last guide sent each of the queries. */
 typedef struct { const Guide *guide; Buffer places, chosen; size_t counts[LANES]; } Routes;
 
-static int guided_probe(const Source *source, const Queries *all, Routes *routes, Probe *probe) {
+static int guided_probe(Source *source, const Queries *all, Routes *routes, Probe *probe) {
     size_t total = all->end - all->first, starts[SLOTS + 1];
     if (routes->guide != source->guide) {
         if (!reserve(&routes->places, LANES * total * sizeof(u32))) return FAILED;
@@ -184,7 +189,7 @@ static Query *sieve(const Asked *asked, const Queries *all, size_t starts[SLOTS 
     return met;
 }
 
-int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit) {
+int chain_probe(Source *sources, int count, const Asked *asked, Buffer *found, int *culprit) {
     Query *sorted = malloc((asked->count + 1) * sizeof(Query));
     if (!sorted) return FAILED;
     size_t starts[SLOTS + 1], met_starts[SLOTS + 1];
@@ -195,7 +200,7 @@ int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *fo
     Routes routes = {0};
     int outcome = DONE;
     for (int i = 0; outcome == DONE && i < count; i++) {
-        const Source *source = sources + (*culprit = i);
+        Source *source = sources + (*culprit = i);
         if (i == asked->skipped) continue;
         if (met && asked->united[i]) outcome = source_probe(source, met, met_starts, VALUES, &probe);
         else if (source->guide && all.kind == IDS) outcome = guided_probe(source, &all, &routes, &probe);

@@ -2,6 +2,8 @@
  *
  * Claims never move. They lie in blocks, each of which serves one kind and one part of the key space, so that a run can
  * be written from the table a part at a time, within the processor's cache.
+ *
+ * Blocks lie in *slabs*, which a table takes as it fills. So it gets most of them from the last table, once that is saved.
  */
 #include "index.h"
 #include <sys/mman.h>
@@ -10,30 +12,51 @@
 #define LINK_MASK ((1 << LINK_BITS) - 1)
 #define PART_BITS 8 /* The keys of the table's slots are divided into at most this many. */
 #define BLOCK_CELLS 128
+#define SLAB_CELLS (1 << 18) /* They fill three huge pages. */
+#define SLAB_BYTES (SLAB_CELLS * sizeof(Cell))
+#define MOST_SLABS ((1 << LINK_BITS) / 2 / SLAB_CELLS + 2)
 #define BATCH 512
 #define HUGE_PAGE (2 << 20)
 
 typedef struct { u64 key, detail; u32 address, older; } Cell; /* The address counts from the first segment. */
-typedef struct __attribute__((packed)) { u64 key, detail; u16 position; } Stored; /* As in format/segment.py. */
 
 struct Table {
     Contents contents;
-    u32 head_bits, part_bits, count, capacity, blocks;
+    u32 head_bits, part_bits, count, capacity, blocks, slab_count, slot_heads;
+    u8 ranks[SLOTS];
+    int is_faulted_in;
     size_t bytes;
     u64 *heads[KINDS]; /* A head of values is followed by their coverage: all the bits of their details. */
-    Cell *cells; /* The first block is unused: link 0 ends a chain. */
+    Cell *slabs[MOST_SLABS]; /* The first block is unused: link 0 ends a chain. */
     u32 *older_blocks;
     u32 next[KINDS][SLOTS << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
 };
 
-static inline u64 *head_of(const Table *table, int kind, u64 key) {
-    return table->heads[kind] + (key << SLOT_BITS >> (64 - table->head_bits) & (kind == VALUES ? ~1ULL : ~0ULL));
+static Cell *spare_slabs[MOST_SLABS]; /* Any thread may exchange one. A lock would not survive a fork. */
+
+static inline Cell *cell_at(const Table *table, u32 link) { return table->slabs[link / SLAB_CELLS] + link % SLAB_CELLS; }
+
+static inline u64 *heads_for(const Table *table, int kind, u64 key) {
+    u64 at = (u64)table->ranks[slot_of(key)] * table->slot_heads + scaled(key << SLOT_BITS, table->slot_heads);
+    return table->heads[kind] + (at & (kind == VALUES ? ~7ULL : ~0ULL));
 }
 
 static inline u64 filter_of(u64 key) {
     u64 mixed = key * ODD, bits = 0;
     for (int shift = 34; shift < 64; shift += 10) bits |= 1ULL << ((mixed >> shift & 1023) * (64 - LINK_BITS) >> 10);
     return bits << LINK_BITS;
+}
+
+/* A word can have dozens of cells, and its coverage spares a walk through them only if no other word shares it. So the
+ * first two filters that come to a cache line each get a head of their own for good, and later ones share the other two. */
+static inline u64 *head_of(const Table *table, int kind, u64 key, u64 filter) {
+    u64 *line = heads_for(table, kind, key), at = 4 + (key & 2);
+    if (kind == IDS) return line;
+    for (int own = 2; own >= 0; own -= 2) {
+        u64 taken = __atomic_load_n(line + own, __ATOMIC_RELAXED) & ~LINK_MASK;
+        at = !taken | (taken == filter) ? (u64)own : at;
+    }
+    return line + at;
 }
 
 static inline Claim claim_of(const Source *source, const Cell *cell) {
@@ -49,31 +72,76 @@ void *map_zeros(size_t bytes) {
     return memory;
 }
 
+/* Leaves this slab, or takes one if it is NULL. Returns what the caller has then. */
+static Cell *exchange_slab(Cell *slab) {
+    int leaves = slab != NULL;
+    for (int i = 0; i < MOST_SLABS && leaves == (slab != NULL); i++) slab = __atomic_exchange_n(spare_slabs + i, slab, __ATOMIC_ACQ_REL);
+    return slab;
+}
+
+void free_spare_slabs(void) {
+    for (Cell *slab; (slab = exchange_slab(NULL));) munmap(slab, SLAB_BYTES);
+}
+
+static Cell *take_slab(void) {
+    Cell *spare = exchange_slab(NULL);
+    u8 *memory = spare ? NULL : map_zeros(SLAB_BYTES + HUGE_PAGE);
+    if (!memory) return spare;
+    size_t before = -(uintptr_t)memory % HUGE_PAGE;
+    if (before) munmap(memory, before);
+    munmap(memory + before + SLAB_BYTES, HUGE_PAGE - before);
+    return (Cell *)(memory + before);
+}
+
+/* It must come before so many more claims are added. The first of each part may start a block. */
+int table_reserve(Table *table, size_t claims) {
+    int outcome = DONE;
+    claims = Py_MIN(claims, table->capacity - table->count);
+    size_t cells = (table->blocks + 1 + Py_MIN(claims, KINDS << PART_BITS)) * BLOCK_CELLS + claims;
+    while (outcome == DONE && (size_t)table->slab_count * SLAB_CELLS < cells) {
+        if ((table->slabs[table->slab_count] = take_slab())) table->slab_count++;
+        else outcome = FAILED;
+    }
+    return outcome;
+}
+
+/* Nothing may use it from now until it is cleared. */
+void table_release(Table *table) {
+    for (u32 i = 0; i < table->slab_count; i++) {
+        Cell *unwanted = exchange_slab(table->slabs[i]);
+        if (unwanted) munmap(unwanted, SLAB_BYTES);
+    }
+    table->slab_count = 0;
+}
+
 /* It takes segments until it has 2 ^ `capacity_bits` claims. Its pages cost nothing until they are used. */
 Table *table_new(u32 capacity_bits) {
-    if (capacity_bits < 2 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
+    if (capacity_bits < 4 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
     u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + (KINDS << PART_BITS);
-    size_t heads_bytes = KINDS * sizeof(u64) << (capacity_bits - 1), cells_bytes = (size_t)blocks * BLOCK_CELLS * sizeof(Cell);
-    size_t bytes = (heads_bytes + cells_bytes + HUGE_PAGE - 1) / HUGE_PAGE * HUGE_PAGE;
+    size_t bytes = KINDS * sizeof(u64) << (capacity_bits - 1);
     Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
     u8 *memory = table ? map_zeros(bytes) : NULL;
     if (!memory) return free(table), NULL;
     table->head_bits = capacity_bits - 1; table->capacity = capacity; table->bytes = bytes;
-    table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + heads_bytes / 2);
-    table->cells = (Cell *)(memory + heads_bytes); table->older_blocks = (u32 *)(table + 1);
+    table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + bytes / 2);
+    table->older_blocks = (u32 *)(table + 1);
     return table;
 }
 
 void table_free(Table *table) {
+    table_release(table);
     munmap(table->heads[0], table->bytes);
     free(table);
 }
 
 void table_clear(Table *table, u32 slots, int faults_in) {
-    if (table->count || faults_in) {
+    if (table->count || (faults_in && !table->is_faulted_in)) {
         memset(table->heads[0], 0, KINDS * sizeof(u64) << table->head_bits);
-        memset(table->next, 0, sizeof table->next);
+        table->is_faulted_in = 1;
     }
+    if (table->count) memset(table->next, 0, sizeof table->next);
+    table->slot_heads = (1 << table->head_bits) / Py_MAX(1, __builtin_popcount(slots));
+    for (int slot = 0; slot < SLOTS; slot++) table->ranks[slot] = slots >> slot & 1 ? __builtin_popcount(low_bits(slots, slot)) : 0;
     table->contents = (Contents){slots};
     table->count = table->blocks = 0;
     table->part_bits = SLOT_BITS + PART_BITS - bit_length(__builtin_popcount(slots) - 1);
@@ -83,8 +151,9 @@ const Contents *table_contents(const Table *table) { return &table->contents; }
 u32 table_part_bits(const Table *table) { return table->part_bits; }
 
 static int has_match(const Table *table, int kind, u32 link, u64 key, u64 detail) {
-    while (link && !(table->cells[link].key == key && agree(kind, table->cells[link].detail, detail))) link = table->cells[link].older;
-    return link != 0;
+    for (const Cell *cell; link; link = cell->older)
+        if ((cell = cell_at(table, link))->key == key && agree(kind, cell->detail, detail)) return 1;
+    return 0;
 }
 
 /* Returns how many of the claims are in its slots, or -1 if it is full. */
@@ -95,10 +164,10 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
     int is_new = 1;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, head_of(table, kind, turned(claims[i].key)));
-        u64 key = turned(claims[i].key), *head = head_of(table, kind, key);
+        PREFETCH_AHEAD(i, count, heads_for(table, kind, turned(claims[i].key)));
+        u64 key = turned(claims[i].key);
         if (!(slots >> slot_of(key) & 1)) continue;
-        u64 filter = filter_of(key);
+        u64 filter = filter_of(key), *head = head_of(table, kind, key, filter);
         if (is_new && !(filter & ~*head) && (kind == IDS || head[1] & claims[i].detail))
             is_new = !has_match(table, kind, *head & LINK_MASK, key, claims[i].detail);
         u32 at = next[key >> part_shift];
@@ -107,8 +176,9 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
             at = table->blocks * BLOCK_CELLS;
         }
         next[key >> part_shift] = at + 1;
-        __builtin_prefetch(table->cells + at + 4, 1);
-        table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, *head & LINK_MASK};
+        Cell *cell = cell_at(table, at);
+        __builtin_prefetch(cell + 4, 1);
+        *cell = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, *head & LINK_MASK};
         if (kind == VALUES) __atomic_store_n(head + 1, head[1] | claims[i].detail, __ATOMIC_RELAXED);
         __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
         table->contents.counts[kind][slot_of(key)]++;
@@ -127,13 +197,13 @@ int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *clai
     for (u64 part = low >> (64 - table->part_bits); part <= high >> (64 - table->part_bits); part++) {
         u32 end = table->next[kind][part];
         for (u32 block = end ? (end - 1) / BLOCK_CELLS : 0; block; block = table->older_blocks[block]) {
-            const Cell *coming = table->cells + table->older_blocks[block] * BLOCK_CELLS;
             u32 first = block * BLOCK_CELLS, count = Py_MIN(BLOCK_CELLS, end - first);
+            const Cell *cells = cell_at(table, first), *coming = cell_at(table, table->older_blocks[block] * BLOCK_CELLS);
             Claim *out = extend(claims, count * sizeof(Claim));
             if (!out) return FAILED;
             for (u32 i = 0; i < count; i++) {
                 __builtin_prefetch(coming + i);
-                out[i] = claim_of(source, table->cells + first + i);
+                out[i] = claim_of(source, cells + i);
             }
         }
     }
@@ -147,12 +217,12 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     for (size_t next = 0, total = queries->end - queries->first; next < total;) {
         size_t count = 0;
         for (; next < total && count < BATCH; next++) {
-            PREFETCH(next, total, head_of(table, queries->kind, queries->first[next].key));
+            PREFETCH(next, total, heads_for(table, queries->kind, queries->first[next].key));
             const Query *query = queries->first + next;
-            const u64 *at = head_of(table, queries->kind, query->key);
+            u64 filter = filter_of(query->key), *at = head_of(table, queries->kind, query->key, filter);
             u64 head = __atomic_load_n(at, __ATOMIC_ACQUIRE);
             if (queries->kind == VALUES && !(__atomic_load_n(at + 1, __ATOMIC_RELAXED) & query->detail)) continue;
-            if (filter_of(query->key) & ~head) continue;
+            if (filter & ~head) continue;
             walks[count].query = query;
             walks[count++].link = head & LINK_MASK;
         }
@@ -160,8 +230,8 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
             Claim *out = reserve(found, count * sizeof(Claim));
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
-                PREFETCH(i, count, table->cells + walks[i].link);
-                const Cell *cell = table->cells + walks[i].link;
+                PREFETCH(i, count, cell_at(table, walks[i].link));
+                const Cell *cell = cell_at(table, walks[i].link);
                 Claim claim = claim_of(source, cell);
                 if (claim.address >> POSITION_BITS <= source->last)
                     out = keep_match(out, claim, walks[i].query, queries->kind, source->floor);
