@@ -2,8 +2,10 @@
 
 import contextlib
 import hashlib
+import os
 import random
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -92,6 +94,53 @@ def test_a_malformed_page_is_refused_or_read_within_its_bounds(name):
             damaged[at % rng.choice([12, len(damaged)])] = rng.choice([0, 1, 4, 255, rng.randrange(256)])
         with contextlib.suppress(ValueError):
             assert len(read(array.type, [(0, COUNT, bytes(damaged))], [5], [COUNT - 5])) == COUNT - 5
+
+
+def spoilt(column, rng):
+    pages, fields = bytearray(column.pages), {"starts": [*column.starts], "offsets": [*column.offsets]}
+    for _ in range(rng.choice([1, 1, 2, 4])):
+        page, luck = rng.randrange(len(column.starts) - 1), rng.random()
+        at = (column.offsets[page] + rng.randrange(rng.choice([12, 40, 400, len(pages)]))) % len(pages)
+        step = rng.choice([-4, -1, 1, 4, 1 << 31, 1 << 32, -(1 << 63)])
+        if luck < 0.65:
+            pages[at] = rng.choice([0, 1, 2, 3, 4, 5, 255, pages[at] ^ 1, rng.randrange(256)])
+        elif luck < 0.8:
+            before = len(pages)
+            pages[at : at + rng.randrange(3)] = rng.randbytes(rng.randrange(3))
+            fields["offsets"][page + 1 :] = [it + len(pages) - before for it in fields["offsets"][page + 1 :]]
+        elif luck < 0.9:
+            fields[rng.choice(["starts", "offsets"])][page + rng.randrange(2)] += step
+        elif luck < 0.96:
+            name = rng.choice(["count", "nbytes"])
+            fields[name] = getattr(column, name) + step
+        else:
+            fields["kind"] = rng.choice([*values.LIGHT_TYPES, "bool"])
+    return msgspec.structs.replace(column, pages=bytes(pages), **fields)
+
+
+@pytest.mark.parametrize("name", [name for name in COLUMNS if name not in ("decimals", "uuids")])
+def test_pages_that_pass_the_check_read_alike_in_every_reader(name, monkeypatch):
+    monkeypatch.setattr("hedgerow.values.light.PAGE_BYTES", 2000)
+    whole, rng, passed = COLUMNS[name][1][:150], random.Random(0), []
+    column = values.Light.of(pa.chunked_array([whole]))
+    assert values.as_array(column.take(order := np.arange(150) * 7 % 150)) == whole.take(order)
+    for _ in range(int(os.environ.get("HEDGEROW_SEEDS", 1000))):
+        damaged = spoilt(column, rng)
+        try:
+            array = values.as_array(damaged)
+        except ValueError:
+            passed.append(False)
+            continue
+        passed.append(True)
+        array.validate(full=True)
+        assert (len(array), array.nbytes) == (damaged.count, damaged.nbytes)
+        pages, start = paged(damaged, 0), rng.randrange(len(array))
+        assert [page[:2] for page in pages] == [page[:2] for page in paged(array, 2000)]
+        specified = pa.concat_arrays([read_page(page, pa.schema([("", array.type)])) for *_, page in pages])
+        assert values.equal(specified, array).all()
+        length = rng.randint(1, len(array) - start)
+        assert values.equal(read(array.type, pages, [start], [length]), array.slice(start, length)).all()
+    assert any(passed) and not all(passed)
 
 
 def test_ids_of_every_length_hash_as_specified():

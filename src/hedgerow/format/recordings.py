@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest
 
+from hedgerow import values
 from hedgerow.format.claims import I64, among, distinct
 
 HASH = np.dtype("<u4")
@@ -23,9 +24,11 @@ def hashes(paths: Iterable[str]) -> I64:
     return np.array([xxh3_64_intdigest(name) & 0xFFFFFFFF for name in names], np.int64)
 
 
-def listed(ids: pa.StringArray) -> bytes | None:
+def listed(column: values.Column) -> bytes | None:
     """For `Segment.recordings`."""
-    _, offsets, text = ids.buffers()
+    if isinstance(column, values.Light) and not column.may_contain(b"@"):
+        return b""
+    _, offsets, text = (ids := values.as_array(column)).buffers()
     bounds = np.frombuffer(offsets, np.int32, len(ids) + 1, ids.offset * 4)
     if b"@" not in bytes(memoryview(text or b"")[bounds[0] : bounds[-1]]):  # the usual case, at no cost
         return b""

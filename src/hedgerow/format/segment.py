@@ -4,7 +4,8 @@ import os
 import struct
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from functools import lru_cache, reduce
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, repeat
+from operator import and_
 from typing import Any, NamedTuple
 
 import msgspec
@@ -23,7 +24,7 @@ from hedgerow.storage.objects import Bytes, Objects, Span
 
 MAX_ROWS = 1 << POSITION_BITS
 TARGET_BYTES = 32 << 20
-PAGE_BYTES = 64 << 10
+PAGE_BYTES = values.PAGE_BYTES
 _HASH_BYTES = 16
 CELL = "\tcell"
 """It ends the name of each column of puts, removals and pasts. No key can have a tab in its name."""
@@ -58,7 +59,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     claims_hash: bytes = b""
     """Equal for segments that make the same claims. Format 1 has none."""
     content_hash: bytes = b""
-    """Equal for segments that also have the same columns. Format 1 has none."""
+    """Equal for segments that also have the same pages. Format 1 has none."""
     is_removal: bool = False
     """Whether its revisions say that their keys are absent."""
     plain_bytes: int = 0
@@ -141,7 +142,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         sums = list(_SLOTS.unpack(self.slots)[1::2][slots.start : slots.stop])
 
         def verify(data: Bytes) -> bool:
-            return [each & 0xFFFFFFFF for each in _sums(data, bounds)] == sums
+            return _slot_sums(data, bounds) == sums
 
         return Span(bounds[0], bounds[-1] - bounds[0], verify, self.likely_bytes)
 
@@ -188,9 +189,17 @@ class Header(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
         return header
 
 
-@lru_cache(4096)
 def encode_type(type: pa.DataType) -> bytes:
+    return _LIGHT_TYPES.get(type.id) or _encode_type(type)
+
+
+@lru_cache(4096)
+def _encode_type(type: pa.DataType) -> bytes:
     return bytes(pa.schema([("", type)]).serialize())
+
+
+_LIGHT_TYPES = {type.id: _encode_type(type) for type in values.LIGHT_TYPES.values()}
+"""These are spared the hashing of a type, which is slow."""
 
 
 @lru_cache(4096)
@@ -202,12 +211,13 @@ def addresses_of(number: int, segment: Segment) -> I64:
     return np.arange(segment.size) + (number << POSITION_BITS)
 
 
-def cut(table: pa.Table) -> list[slice]:
+def cut(table: pa.Table | values.Columns) -> list[slice]:
     """Divide a table into parts that each make a segment."""
-    bounds = [0, table.num_rows]
-    apart = [payloads.sizes(table[APART].chunk(0))] if APART in table.column_names else []
-    if table.nbytes > TARGET_BYTES or apart:
-        inline = (values.row_bytes(column.chunk(0)) for column in table.columns)
+    columns = table if isinstance(table, values.Columns) else values.Columns.of(table)
+    bounds = [0, columns.rows]
+    apart = [payloads.sizes(columns[APART])] if APART in columns else []
+    if columns.nbytes > TARGET_BYTES or apart:
+        inline = map(values.row_bytes, map(values.as_array, columns.values()))
         bounds = part_bounds(reduce(np.add, inline, *apart), TARGET_BYTES)
     return [
         slice(start, min(start + MAX_ROWS, stop))
@@ -227,7 +237,7 @@ def encode(
     op_id: str,
     producer: str | None,
     keys: tuple[str, ...],
-    columns: Mapping[str, pa.Array],
+    columns: Mapping[str, values.Column],
     claims: Claims,
     is_removal: bool = False,
     objects: Objects | None = None,
@@ -251,7 +261,7 @@ def encode(
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [_START.pack(_MAGIC, made_at, nonce or os.urandom(NONCE_BYTES)), *chunks]
     first = offset = sum(map(len, parts))
-    described = {}
+    described, all_bytes = {}, 0
     for name, array in columns.items():
         starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
         offsets, sums = [offset + end for end in ends], _sums(pages, ends)
@@ -260,14 +270,14 @@ def encode(
             plain_bytes += int(payloads.sizes(columns[APART]).sum())
         described[name] = Column(encode_type(array.type), starts, offsets, sums, plain_bytes)
         parts.append(pages)
-        offset = offsets[-1]
+        offset, all_bytes = offsets[-1], all_bytes + plain_bytes
     packed, bounds = pack_claims(claims)
     words = b"" if claims.exact else encode_words(producer or "", claims)
     stored = packed if claims.exact and not claimed_column(columns) else words
     header = msgspec.msgpack.encode(Header(VERSION, op_id, described, derivation))
     object, data = named(objects, epoch, [*parts, stored, header])
     slots = [0] * (2 * SLOTS)
-    slots[::2], slots[1::2] = bounds[1:], [each & 0xFFFFFFFF for each in _sums(packed, bounds)]
+    slots[::2], slots[1::2] = bounds[1:], _slot_sums(packed, bounds)
     claims_hash = xxh3_128_digest(packed)
     layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
     content = blake3(layout + xxh3_128_digest(memoryview(data)[first:offset]))
@@ -284,7 +294,7 @@ def encode(
         claims_hash=claims_hash,
         content_hash=content.digest(_HASH_BYTES),
         is_removal=is_removal,
-        plain_bytes=sum(column.plain_bytes for column in described.values()),
+        plain_bytes=all_bytes,
         words_checksum=_sum(words) if words else 0,
         has_cells=producer is not None and any(name.endswith(CELL) for name in columns),
         parts=holders,
@@ -333,7 +343,14 @@ def part_bounds(row_bytes: I64, target_bytes: int) -> list[int]:
 def _sums(data: Bytes, bounds: list[int]) -> list[int]:
     """The checksums of its parts. It starts at the first bound."""
     view, first = memoryview(data), bounds[0]
-    return [_sum(view[start - first : stop - first]) for start, stop in pairwise(bounds)]
+    if len(bounds) == 2:
+        return [_sum(view[: bounds[1] - first])]
+    cuts = [bound - first for bound in bounds] if first else bounds
+    return list(map(_sum, map(view.__getitem__, map(slice, cuts, cuts[1:]))))
+
+
+def _slot_sums(packed: Bytes, bounds: list[int]) -> list[int]:
+    return list(map(and_, _sums(packed, bounds), repeat(0xFFFFFFFF)))
 
 
 _sum: Callable[[Bytes], int] = xxh3_64_intdigest

@@ -1,27 +1,27 @@
 """The plain columns of a small request, sent as light pages. That halves the bytes of ids and numbers.
 
-The node expands them to the very arrays that the client had, and then checks and hashes those as it would any others.
+A write's pages are checked, hashed as the values that they stand for, and then stored as they came.
 """
 
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
 import pyarrow as pa
 
-from hedgerow import values
 from hedgerow.api import limits
+from hedgerow.values import LIGHT_TYPES, MOST_LIGHT_BYTES, Placed, Sent, read_light_page
 
-START = b"hedgerow"
+START = b"hedgepag"
 """An Arrow stream starts otherwise."""
-_LEAST_BYTES = 4 << 10
-_MOST_BYTES = 4 << 20
+UNCUT_START = b"hedgerow"
+"""Clients of 0.8.0 send each column as one page, which cannot be stored as it is."""
 _MOST_GROWTH = 8
-_NUMBERS = [f"{kind}{bits}" for kind in ("int", "uint") for bits in (8, 16, 32, 64)] + ["float", "double"]
-_TYPES = {name: pa.type_for_alias(name) for name in ("string", "binary", *_NUMBERS)}
-_NAMES = {type.id: name for name, type in _TYPES.items()}
+_decode = msgspec.msgpack.Decoder(
+    Annotated[list[Placed], msgspec.Meta(min_length=1, max_length=limits.MAX_COLUMNS)]
+).decode
 
 
-class _Column(msgspec.Struct, array_like=True, gc=False):
+class _UncutColumn(msgspec.Struct, array_like=True, gc=False):
     place: Annotated[int, msgspec.Meta(ge=0)]
     """Among all the table's columns."""
     name: str
@@ -29,64 +29,56 @@ class _Column(msgspec.Struct, array_like=True, gc=False):
     page: memoryview
 
 
-class _Columns(msgspec.Struct, array_like=True, gc=False):
-    rows: Annotated[int, msgspec.Meta(gt=0, le=_MOST_BYTES)]
-    columns: Annotated[list[_Column], msgspec.Meta(min_length=1, max_length=limits.MAX_COLUMNS)]
+class _UncutColumns(msgspec.Struct, array_like=True, gc=False):
+    rows: Annotated[int, msgspec.Meta(gt=0, le=MOST_LIGHT_BYTES)]
+    columns: Annotated[list[_UncutColumn], msgspec.Meta(min_length=1, max_length=limits.MAX_COLUMNS)]
 
 
-_decode = msgspec.msgpack.Decoder(_Columns).decode
+_decode_uncut = msgspec.msgpack.Decoder(_UncutColumns).decode
 
 
-class Divided(NamedTuple):
-    light: bytes
-    rest: pa.Table | None
-    """The other columns, and the schema's metadata, if there are any."""
-
-
-def room_for(size_bytes: int) -> int:
-    """The most that this many bytes of light columns may expand to."""
-    return min(_MOST_GROWTH * size_bytes, _MOST_BYTES)
-
-
-def divide(table: pa.Table) -> Divided | None:
-    """None if the table is better sent whole as Arrow."""
-    if not _LEAST_BYTES <= table.get_total_buffer_size() <= _MOST_BYTES or not table.num_rows:
+def encode(sent: Sent) -> bytes | None:
+    """None if a node would refuse them, so that the table must go whole as Arrow."""
+    if not 0 < len(sent.light) <= limits.MAX_COLUMNS:
         return None
-    columns, others, plain_bytes = list[_Column](), [], 0
-    for place, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
-        if page := _page(column):
-            columns.append(_Column(place, name, _NAMES[column.type.id], page))
-            plain_bytes += column.nbytes + 4
-        else:
-            others.append(place)
-    light = msgspec.msgpack.encode(_Columns(table.num_rows, columns))
-    if not 0 < len(columns) <= limits.MAX_COLUMNS or plain_bytes > room_for(len(light)):
-        return None
-    return Divided(light, table.select(others) if others or table.schema.metadata else None)
+    encoded = msgspec.msgpack.encode(sent.light)
+    return encoded if _have_room(sent.light, len(encoded)) else None
 
 
-def join(light: memoryview, rest: pa.Table | None) -> pa.Table:
-    """Raises `ValueError` or `msgspec.DecodeError` if it is malformed, before it takes more than its room."""
-    if len(light) > 2 * _MOST_BYTES:
-        raise ValueError("its light columns are too large")
-    given, room = _decode(light), room_for(len(light))
+def decode(encoded: memoryview, rest: pa.Table | None) -> Sent:
+    """Raises `ValueError` or `msgspec.DecodeError`. It reads no page."""
+    if not _have_room(light := _decode(_bounded(encoded)), len(encoded)):
+        raise ValueError("its light pages stand for too many bytes")
+    rows = len(rest) if rest is not None and rest.num_columns else light[0].column.count
+    if {each.column.count for each in light} != {rows}:
+        raise ValueError("its columns differ in length")
+    return Sent(light, rest)
+
+
+def decode_uncut(encoded: memoryview, rest: pa.Table | None) -> pa.Table:
+    """Raises as `decode` does, before it takes more than its room."""
+    given, room = _decode_uncut(_bounded(encoded)), _room_for(len(encoded))
     names, arrays = ([], []) if rest is None else (rest.column_names, rest.columns)
     for column in given.columns:
-        if column.type not in _TYPES:
+        if column.type not in LIGHT_TYPES:
             raise ValueError(f"a light column cannot have the type {column.type!r:.40}")
-        array = values.read_light_page(_TYPES[column.type], column.page, given.rows, room)
+        array = read_light_page(LIGHT_TYPES[column.type], column.page, given.rows, room)
         room -= array.get_total_buffer_size()
         names.insert(min(column.place, len(names)), column.name)
         arrays.insert(min(column.place, len(arrays)), array)
     return pa.Table.from_arrays(arrays, names, metadata=None if rest is None else rest.schema.metadata)
 
 
-def _page(column: pa.ChunkedArray) -> memoryview | None:
-    if column.type.id not in _NAMES or column.null_count:
-        return None
-    try:
-        array = column.chunk(0) if column.num_chunks == 1 else pa.concat_arrays(column.chunks)
-        paged = values.light_pages(array, 1 << 62)
-    except ValueError:  # The node says what is wrong with it.
-        return None
-    return paged and memoryview(paged.data)
+def _bounded(encoded: memoryview) -> memoryview:
+    if len(encoded) > 2 * MOST_LIGHT_BYTES:
+        raise ValueError("its light columns are too large")
+    return encoded
+
+
+def _room_for(size_bytes: int) -> int:
+    """The most that this many bytes of light columns may expand to."""
+    return min(_MOST_GROWTH * size_bytes, MOST_LIGHT_BYTES)
+
+
+def _have_room(light: list[Placed], size_bytes: int) -> bool:
+    return sum([each.column.nbytes for each in light]) <= _room_for(size_bytes)

@@ -15,6 +15,7 @@ from hedgerow.engine.reading import views
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
+from hedgerow.values import Data
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)
@@ -37,7 +38,7 @@ def handler(function: H) -> H:
 
 
 async def serve(
-    engine: Engine, coordinator: Coordinator, caller: Caller, request: Request[Any], data: pa.Table | None
+    engine: Engine, coordinator: Coordinator, caller: Caller, request: Request[Any], data: Data | None
 ) -> tuple[Any, pa.Table | None]:
     """Every request comes this way, on a cluster and in a folder, so none escapes the rules of access."""
     permit = caller.admit(request)

@@ -18,27 +18,35 @@ _last: list[tuple[weakref.ref[pa.Table], int]] = []
 """A front weighs a request to admit it, and its handler does so next."""
 
 
-async def weigh(data: pa.Table) -> int:
+async def weigh(data: values.Data) -> int:
     """The bytes that the data stands for, or that its chunks cost. It is refused if it has more than a write may."""
+    light, rest = (data.light, data.rest) if isinstance(data, values.Sent) else ([], data)
+    if len(data) > limits.MAX_WRITE_ROWS:
+        raise InvalidInput(f"a write may have {limits.MAX_WRITE_ROWS:,} rows, not {len(data):,}")
+    if (columns := len(light) + (0 if rest is None else rest.num_columns)) > limits.MAX_COLUMNS:
+        raise InvalidInput(f"a write may have {limits.MAX_COLUMNS} columns, not {columns}")
+    size_bytes = sum([each.column.nbytes for each in light])
+    return size_bytes + (0 if rest is None else await _weigh_table(rest, limits.MAX_WRITE_BYTES - size_bytes))
+
+
+async def _weigh_table(data: pa.Table, most_bytes: int) -> int:
     for table, size_bytes in _last:
         if table() is data:
             return size_bytes
-    if data.num_rows > limits.MAX_WRITE_ROWS:
-        raise InvalidInput(f"a write may have {limits.MAX_WRITE_ROWS:,} rows, not {data.num_rows:,}")
-    if data.num_columns > limits.MAX_COLUMNS:
-        raise InvalidInput(f"a write may have {limits.MAX_COLUMNS} columns, not {data.num_columns}")
     try:
         columns = list(zip(data.column_names, data.columns, strict=True))
     except UnicodeDecodeError:
         raise InvalidInput("the name of a column is not UTF-8") from None
     is_quick = all(values.is_flat(each.type) and each.num_chunks <= _FEW_CHUNKS for _, each in columns)
-    size_bytes = _weigh(columns) if is_quick else await asyncio.to_thread(_weigh, columns)
+    size_bytes = (
+        _weigh(columns, most_bytes) if is_quick else await asyncio.to_thread(_weigh, columns, most_bytes)
+    )
     _last[:] = [(weakref.ref(data), size_bytes)]
     return size_bytes
 
 
-def _weigh(columns: list[tuple[str, pa.ChunkedArray]]) -> int:
-    room, joins = limits.MAX_WRITE_BYTES, 0
+def _weigh(columns: list[tuple[str, pa.ChunkedArray]], most_bytes: int) -> int:
+    room, joins = most_bytes, 0
     for name, column in columns:
         try:
             column.validate()
@@ -54,7 +62,7 @@ def _weigh(columns: list[tuple[str, pa.ChunkedArray]]) -> int:
                     )
         except (InvalidInput, pa.ArrowException, IndexError, UnicodeDecodeError) as error:
             raise InvalidInput(f"the column {name!r:.80}: {error}") from None
-    return max(limits.MAX_WRITE_BYTES - room, min(joins * _CHUNK_BYTES, _MOST_FOR_CHUNKS))
+    return max(most_bytes - room, min(joins * _CHUNK_BYTES, _MOST_FOR_CHUNKS))
 
 
 def _arrays_in(type: pa.DataType) -> int:

@@ -16,12 +16,17 @@ from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.errors import InvalidInput
 from hedgerow.service import arrow_streams, light_columns
+from hedgerow.service.messages import Attach, ImportRows
 
 PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 _LENGTH_BYTES = 4
 _LARGE_BUFFER_BYTES = 128 << 10
+_LIGHT_DECODERS: dict[bytes, Callable[[memoryview, pa.Table | None], values.Data]] = {
+    light_columns.START: light_columns.decode,
+    light_columns.UNCUT_START: light_columns.decode_uncut,
+}
 _MALFORMED = msgspec.DecodeError, pa.ArrowException, OSError, ValueError, RecursionError, struct.error
 
 
@@ -29,15 +34,11 @@ def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
     return _with_table(_counted(msgspec.msgpack.encode(message)), table)
 
 
-def encode_request(message: Any, table: pa.Table | None) -> bytes | memoryview:
-    if table is None or not (divided := light_columns.divide(table)):
-        return encode(message, table)
-    head, length = (
-        _counted(msgspec.msgpack.encode(message)),
-        len(divided.light).to_bytes(_LENGTH_BYTES, "little"),
-    )
-    parts = head, bytes(-len(head) % 8), light_columns.START, length, divided.light
-    return _with_table(b"".join(parts), divided.rest)
+def encode_request(message: Any, data: values.Data | None) -> bytes | memoryview:
+    if data is None or not (light := light_columns.encode(sent := values.Sent.of(data))):
+        return encode(message, values.as_table(data))
+    head, length = _counted(msgspec.msgpack.encode(message)), len(light).to_bytes(_LENGTH_BYTES, "little")
+    return _with_table(b"".join([head, bytes(-len(head) % 8), light_columns.START, length, light]), sent.rest)
 
 
 def _counted(part: bytes) -> bytes:
@@ -87,18 +88,20 @@ def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Tab
         raise _unreadable(error) from None
 
 
-def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
-    """`decode`, but it refuses a body that would take far more memory than its own size."""
+def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, values.Data | None]:
+    """`decode`, but it refuses a body that would take far more memory than its own size. A write keeps its pages."""
     message, stream = _divide(body)
     if len(message) > LISTS_BYTES:
         raise InvalidInput(f"apart from its Arrow data, a request may have {LISTS_BYTES:,} bytes")
-    light = None
-    if stream[: len(light_columns.START)] == light_columns.START:
-        light, stream = _divide(stream[len(light_columns.START) :])
     try:
+        if not stream:
+            return _decoder(type)(message), None
+        if decode_light := _LIGHT_DECODERS.get(bytes(stream[: len(light_columns.START)])):
+            light, stream = _divide(stream[len(light_columns.START) :])
         arrow_streams.check(stream)
         request, table = _decoder(type)(message), _table(stream)
-        return request, table if light is None else light_columns.join(light, table)
+        data = decode_light(light, table) if decode_light else table
+        return request, data if type in (ImportRows, Attach) else values.as_table(data)
     except _MALFORMED as error:
         raise _unreadable(error) from None
 

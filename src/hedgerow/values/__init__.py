@@ -4,6 +4,7 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 """
 
 from hedgerow.values.assembly import Page, allocate, as_page, assemble
+from hedgerow.values.columns import Columns, Data, Placed, Sent, as_table
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.conversion import converted
 from hedgerow.values.decimals import as_decimal
@@ -27,22 +28,46 @@ from hedgerow.values.hashing import (
     with_marks,
 )
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
-from hedgerow.values.light import Paged, length_range, light_pages, read_light_page
+from hedgerow.values.light import (
+    LIGHT_TYPES,
+    MOST_LIGHT_BYTES,
+    PAGE_BYTES,
+    Column,
+    Flat,
+    Light,
+    Paged,
+    as_array,
+    length_range,
+    light_pages,
+    read_light_page,
+)
 from hedgerow.values.logical import bare_type, logical_type, reads_otherwise, sorted_type, storage_type, unify
 from hedgerow.values.objects import as_objects, as_rows
-from hedgerow.values.pandas_index import without_index
+from hedgerow.values.pandas_index import index_columns, without_index
 from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
 
 __all__ = [
+    "LIGHT_TYPES",
+    "MOST_LIGHT_BYTES",
+    "PAGE_BYTES",
+    "Column",
+    "Columns",
+    "Data",
+    "Flat",
     "Hasher",
+    "Light",
     "Page",
     "Paged",
+    "Placed",
+    "Sent",
     "allocate",
+    "as_array",
     "as_decimal",
     "as_objects",
     "as_page",
     "as_rows",
+    "as_table",
     "as_text",
     "assemble",
     "bare_type",
@@ -54,6 +79,7 @@ __all__ = [
     "expanded_bytes",
     "fixed_bytes",
     "former_names",
+    "index_columns",
     "is_flat",
     "length_range",
     "light_pages",

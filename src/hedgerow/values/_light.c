@@ -1,5 +1,5 @@
-/* Writes a flat column without nulls as light pages, each in whichever form is smallest or nearly so.
- * values/light.py is the only caller. The same values always give the same bytes.
+/* Writes a flat column without nulls as light pages, each in whichever form is smallest or nearly so, and checks
+ * those that come from outside. values/light.py is the only caller. The same values always give the same bytes.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -10,6 +10,13 @@
 #define LONGEST_ENTRY 255
 #define SAMPLE 64        /* If this many values all differ, the page is taken to have too many for codes. */
 #define SPARE_BYTES 1024 /* An attempt may write this much more than the plain form before it gives up. */
+#define PAGE_EXTRA_BYTES (HEAD_BYTES + 4) /* A page takes no more than this beyond its values' array. */
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_PROCESSOR __attribute__((flatten, target_clones("avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
 
 /* The values of one page. They have `offsets`, or else one `width`. */
 typedef struct { const u8 *data; const int32_t *offsets; i64 width, count; } Values;
@@ -150,7 +157,7 @@ static u8 *put_edited(u8 *to, Values in, const u8 *limit) {
 }
 
 /* A form that is slower to read must save a quarter. */
-static u8 *put_page(u8 *to, Values given) {
+FOR_EACH_PROCESSOR static u8 *put_page(u8 *to, Values given) {
     Values in = evened(given);
     i64 size = start_of(in, in.count) - start_of(in, 0), plain = size + (in.offsets ? 4 * in.count : 0);
     u8 *end = put_coded(to, in, to + plain * 3 / 4);
@@ -171,45 +178,190 @@ static i64 stop_of(Values in, i64 start, i64 page_bytes) {
     return low;
 }
 
-static PyObject *encode(PyObject *module, PyObject *args) {
-    Py_buffer offsets, data;
-    long long width, count, page_bytes;
-    PyObject *bounds = NULL, *pages = NULL, *result = NULL;
-    if (!PyArg_ParseTuple(args, "y*y*LLL", &offsets, &data, &width, &count, &page_bytes)) return NULL;
-    Values all = {data.buf, offsets.len ? offsets.buf : NULL, width, count};
-    int wrong = count < 1 || count > INT32_MAX || width < 0 || width > INT32_MAX;
-    wrong = wrong || (all.offsets ? offsets.len != 4 * count + 4 || all.offsets[0] < 0 : !width);
-    for (i64 i = 0, checked = all.offsets && !wrong ? count : 0; i < checked; i++)
-        wrong |= all.offsets[i] > all.offsets[i + 1];
-    if (wrong || start_of(all, count) > data.len) {
-        PyErr_SetString(PyExc_ValueError, "the buffers do not hold these values");
-        goto done;
+/* Whether the values lie in turn within this many bytes. */
+FOR_EACH_PROCESSOR static int lie_within(Values in, i64 size) {
+    int wrong = start_of(in, 0) < 0 || start_of(in, in.count) > size;
+    for (i64 i = 0, count = in.offsets ? in.count : 0; i < count; i++) wrong |= in.offsets[i] > in.offsets[i + 1];
+    return !wrong;
+}
+
+static PyObject *refuse(const char *why) { return PyErr_SetString(PyExc_ValueError, why), NULL; }
+
+static PyObject *list_of(const i64 *numbers, i64 count) {
+    PyObject *list = PyList_New(count);
+    for (i64 i = 0; list && i < count; i++) {
+        PyObject *number = PyLong_FromLongLong(numbers[i]);
+        if (number) PyList_SET_ITEM(list, i, number);
+        else Py_CLEAR(list);
     }
-    i64 number = 0, room = start_of(all, count) - start_of(all, 0) + offsets.len + SPARE_BYTES;
-    for (i64 start = 0; start < count; start = stop_of(all, start, page_bytes)) number++;
-    if (!(bounds = PyBytes_FromStringAndSize(NULL, 16 * (number + 1)))) goto done;
-    if (!(pages = PyBytes_FromStringAndSize(NULL, room + number * (HEAD_BYTES + 4)))) goto done;
-    i64 *starts = (i64 *)PyBytes_AS_STRING(bounds), *places = starts + number + 1;
+    return list;
+}
+
+static PyObject *encode_all(Values all, i64 page_bytes) {
+    i64 number = 0, plain = start_of(all, all.count) - start_of(all, 0) + (all.offsets ? 4 * all.count : 0);
+    for (i64 start = 0; start < all.count; start = stop_of(all, start, page_bytes)) number++;
+    i64 *starts = PyMem_New(i64, 2 * number + 2);
+    if (!starts) return PyErr_NoMemory();
+    PyObject *pages = PyBytes_FromStringAndSize(NULL, plain + SPARE_BYTES + number * PAGE_EXTRA_BYTES), *result = NULL;
+    if (!pages) goto done;
+    i64 *places = starts + number + 1;
     u8 *first = (u8 *)PyBytes_AS_STRING(pages);
-    PyThreadState *unlocked = room > UNLOCKED_BYTES ? PyEval_SaveThread() : NULL;
+    PyThreadState *unlocked = plain > UNLOCKED_BYTES ? PyEval_SaveThread() : NULL;
     starts[0] = places[0] = 0;
     for (i64 page = 0; page < number; page++) {
         i64 start = starts[page], stop = starts[page + 1] = stop_of(all, start, page_bytes);
-        Values in = {all.data + (all.offsets ? 0 : start * width), all.offsets ? all.offsets + start : NULL, width,
-                     stop - start};
+        Values in = {all.data + start * all.width, all.offsets ? all.offsets + start : NULL, all.width, stop - start};
         places[page + 1] = put_page(first + places[page], in) - first;
     }
     if (unlocked) PyEval_RestoreThread(unlocked);
-    result = PyTuple_Pack(2, bounds, pages);
+    if (!_PyBytes_Resize(&pages, places[number]))
+        result = Py_BuildValue("LNNN", (long long)plain, list_of(starts, number + 1), list_of(places, number + 1),
+                               PyMemoryView_FromObject(pages));
 done:
-    Py_XDECREF(bounds);
     Py_XDECREF(pages);
+    PyMem_Free(starts);
+    return result;
+}
+
+static inline int is_size(i64 number) { return 0 <= number && number <= INT32_MAX; }
+
+static PyObject *encode(PyObject *module, PyObject *args) {
+    Py_buffer offsets, data;
+    long long width, first, count, page_bytes;
+    if (!PyArg_ParseTuple(args, "y*y*LLLL", &offsets, &data, &width, &first, &count, &page_bytes)) return NULL;
+    Values all = {data.buf, NULL, width, count};
+    int fits = count && is_size(count) && is_size(first) && is_size(width);
+    fits = fits && (width ? first * width <= data.len : 4 * (first + count + 1) <= offsets.len);
+    if (fits) all.data += first * width, all.offsets = width ? NULL : (int32_t *)offsets.buf + first;
+    fits = fits && lie_within(all, data.len - first * width);
+    PyObject *result = fits ? encode_all(all, page_bytes) : refuse("the buffers do not hold these values");
     PyBuffer_Release(&offsets);
     PyBuffer_Release(&data);
     return result;
 }
 
-static PyObject *length_range(PyObject *module, PyObject *given) {
+/* An array in the making. */
+typedef struct { PyObject *offsets, *data; int32_t *ends; u8 *bytes; } Made;
+
+static int make(Made *made, i64 width, i64 count, i64 size) {
+    if (!(made->offsets = PyBytes_FromStringAndSize(NULL, width ? 0 : 4 * count + 4))) return 0;
+    if (!(made->data = PyBytes_FromStringAndSize(NULL, size))) return Py_DECREF(made->offsets), 0;
+    made->bytes = (u8 *)PyBytes_AS_STRING(made->data);
+    made->ends = width ? NULL : (int32_t *)PyBytes_AS_STRING(made->offsets);
+    if (made->ends) made->ends[0] = 0;
+    return 1;
+}
+
+/* The item if it is a size, or else -1. */
+static i64 size_at(PyObject *list, i64 index) {
+    int overflow;
+    PyObject *item = PyList_GET_ITEM(list, index);
+    i64 number = PyLong_Check(item) ? PyLong_AsLongLongAndOverflow(item, &overflow) : -1;
+    return is_size(number) ? number : -1;
+}
+
+/* Whether the pages have just `count` values of `size` bytes, which this copies. */
+FOR_EACH_PROCESSOR
+static int copy_pages(Bytes in, PyObject *starts, PyObject *places, i64 width, i64 count, i64 size, Made *to) {
+    i64 start = 0, place = 0, end = 0;
+    if (size_at(starts, 0) || size_at(places, 0)) return 0;
+    for (i64 i = 1; i < PyList_GET_SIZE(starts); i++) {
+        Light page;
+        i64 stop = size_at(starts, i), next = size_at(places, i);
+        if (stop <= start || stop > count || next < place || next > in.size) return 0;
+        if (!light_parse(&page, (Bytes){in.at + place, next - place}, 1) || page.count != stop - start) return 0;
+        if (width && (page.form != EVEN || page.width != width)) return 0;
+        i64 more = light_size(&page, 0, page.count);
+        if (more < 0 || more > size - end) return 0;
+        if (next - place > more + (width ? 0 : 4 * (stop - start)) + PAGE_EXTRA_BYTES) return 0;
+        if (!light_copy(&page, 0, page.count, to->bytes + end, width ? NULL : to->ends + start + 1, end)) return 0;
+        start = stop, place = next, end += more;
+    }
+    return start == count && place == in.size && end == size;
+}
+
+FOR_EACH_PROCESSOR static int is_ascii(const u8 *text, i64 size) {
+    u8 bits = 0;
+    for (i64 at = 0; at < size && bits < 128; at += 1024)
+        for (i64 i = at, stop = Py_MIN(size, at + 1024); i < stop; i++) bits |= text[i];
+    return bits < 128;
+}
+
+static PyObject *expand(PyObject *module, PyObject *args) {
+    Py_buffer pages;
+    PyObject *starts, *places, *result = NULL;
+    long long width, count, plain, page_bytes;
+    Made made;
+    if (!PyArg_ParseTuple(args, "y*O!O!LLLL", &pages, &PyList_Type, &starts, &PyList_Type, &places, &width, &count,
+                          &plain, &page_bytes))
+        return NULL;
+    i64 bounds = PyList_GET_SIZE(starts);
+    i64 size = is_size(count) && is_size(plain) && is_size(width) ? plain - (width ? 0 : 4 * count) : -1;
+    int fits = size >= 0 && bounds > 1 && bounds == PyList_GET_SIZE(places);
+    if (fits && make(&made, width, count, size)) {
+        Values all = {made.bytes, made.ends, width, count};
+        fits = copy_pages((Bytes){pages.buf, pages.len}, starts, places, width, count, size, &made);
+        fits = fits && lie_within(all, size);
+        for (i64 i = 1; fits && i < bounds; i++)
+            fits = size_at(starts, i) == stop_of(all, size_at(starts, i - 1), page_bytes);
+        if (fits)
+            result = PyTuple_Pack(3, made.offsets, made.data, !width && is_ascii(made.bytes, size) ? Py_True : Py_False);
+        Py_DECREF(made.offsets);
+        Py_DECREF(made.data);
+    }
+    PyBuffer_Release(&pages);
+    return fits ? result : refuse("its light pages are malformed");
+}
+
+static PyObject *gather_all(Values in, const i64 *order, i64 count) {
+    Made made;
+    i64 size = 0;
+    for (i64 i = 0; i < count; i++) {
+        if (order[i] < 0 || order[i] >= in.count) return refuse("there is no value at such an index");
+        size += value_at(in, order[i]).size;
+    }
+    if (!is_size(size)) return refuse("these values take too many bytes");
+    if (!make(&made, in.width, count, size)) return NULL;
+    for (i64 i = 0, end = 0; i < count; i++) {
+        Bytes value = value_at(in, order[i]);
+        copy_few(made.bytes + end, value.at, value.size);
+        end += value.size;
+        if (made.ends) made.ends[i + 1] = end;
+    }
+    return Py_BuildValue("NN", made.offsets, made.data);
+}
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    PyObject *offsets, *data;
+    Py_buffer order;
+    long long width;
+    if (!PyArg_ParseTuple(args, "SSLy*", &offsets, &data, &width, &order)) return NULL;
+    i64 size = PyBytes_GET_SIZE(data), count = width ? size / width : PyBytes_GET_SIZE(offsets) / 4 - 1;
+    Values in = {(u8 *)PyBytes_AS_STRING(data), width ? NULL : (int32_t *)PyBytes_AS_STRING(offsets), width, count};
+    PyObject *result = count > 0 && lie_within(in, size) ? gather_all(in, order.buf, order.len / 8)
+                                                         : refuse("the buffers do not hold these values");
+    PyBuffer_Release(&order);
+    return result;
+}
+
+static PyObject *may_contain(PyObject *module, PyObject *args) {
+    Py_buffer pages;
+    PyObject *places;
+    char byte;
+    if (!PyArg_ParseTuple(args, "y*O!c", &pages, &PyList_Type, &places, &byte)) return NULL;
+    int may = 0;
+    for (i64 i = 1; !may && i < PyList_GET_SIZE(places); i++) {
+        Light page;
+        i64 place = size_at(places, i - 1), next = size_at(places, i);
+        may = place < 0 || next < place || next > pages.len ||
+              !light_parse(&page, (Bytes){(u8 *)pages.buf + place, next - place}, 1) ||
+              (page.form == HEX ? !is_not_hex(byte) : !!memchr(page.bytes.at, byte, page.bytes.size));
+    }
+    PyBuffer_Release(&pages);
+    return PyBool_FromLong(may);
+}
+
+FOR_EACH_PROCESSOR static PyObject *length_range(PyObject *module, PyObject *given) {
     Py_buffer offsets;
     if (PyObject_GetBuffer(given, &offsets, PyBUF_SIMPLE)) return NULL;
     u32 least = UINT32_MAX, most = 0;
@@ -221,7 +373,9 @@ static PyObject *length_range(PyObject *module, PyObject *given) {
     return Py_BuildValue("II", least, most);
 }
 
-static PyMethodDef methods[] = {{"encode", encode, METH_VARARGS}, {"length_range", length_range, METH_O}, {NULL}};
+static PyMethodDef methods[] = {{"encode", encode, METH_VARARGS}, {"expand", expand, METH_VARARGS},
+                                {"gather", gather, METH_VARARGS}, {"may_contain", may_contain, METH_VARARGS},
+                                {"length_range", length_range, METH_O}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_light", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__light(void) { return PyModuleDef_Init(&definition); }

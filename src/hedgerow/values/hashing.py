@@ -12,13 +12,14 @@ from numpy.typing import NDArray
 from pyarrow import types
 
 from hedgerow.values.layout import Ints, Mask, Parts, plain_buffers, split, stride
-from hedgerow.values.light import length_range
+from hedgerow.values.light import LIGHT_TYPES, Flat, length_range
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, unify
 
 NAME_BYTES = 16
 
 _TABLE_PREFIX = b"hedgerow table 1\n"
 _NULL, _PRESENT = b"\0", b"\1"
+_NUMBERS = [f"{kind}{bits}" for kind in ("int", "uint", "float") for bits in (16, 32, 64)] + ["int8", "uint8"]
 _SIMPLE_SPELLINGS = {
     pa.null().id: "null",
     pa.bool_().id: "bool",
@@ -27,7 +28,9 @@ _SIMPLE_SPELLINGS = {
     pa.date32().id: "date32",
     pa.date64().id: "date64",
     pa.month_day_nano_interval().id: "interval",
+    **{pa.type_for_alias(name).id: name for name in _NUMBERS},
 }
+_SIMPLE_TYPES = {t.id: t for t in LIGHT_TYPES.values()}
 
 
 class Hasher:
@@ -58,20 +61,23 @@ class Hasher:
         )
 
 
-def table_hash(columns: Mapping[str, pa.Array], types: Sequence[pa.DataType]) -> str:
+def table_hash(columns: Mapping[str, pa.Array | Flat], types: Sequence[pa.DataType]) -> str:
     """What a `Hasher` gives for these columns, as these logical types."""
     hashed = [(name, t, _digests(array, t)) for (name, array), t in zip(columns.items(), types, strict=True)]
     return _finish(len(next(iter(columns.values()))), hashed)
 
 
-def _digests(array: pa.Array, t: pa.DataType) -> list[bytes]:
-    if not (buffers := array.type == t and plain_buffers(array)):
+def _digests(array: pa.Array | Flat, t: pa.DataType) -> list[bytes]:
+    buffers: list[pa.Buffer | bytes] | None
+    if isinstance(array, Flat):
+        buffers = [array.offsets, array.data] if array.offsets else [array.data]
+    elif not (buffers := array.type == t and plain_buffers(array)):
         return [blake3(stream.data).digest() for stream in _streams(split(array, t))]
-    found = [_repeated(_PRESENT, len(array))]
+    found = [_repeated(_PRESENT, count := len(array))]
     if len(buffers) == 2:
         shortest, longest = length_range(array)
         if shortest == longest:
-            found.append(_repeated(longest.to_bytes(8, "little"), len(array)))
+            found.append(_repeated(longest.to_bytes(8, "little"), count))
         else:
             found.append(blake3(_lengths(np.frombuffer(buffers[0], np.int32)).data).digest())
     return [*found, blake3(memoryview(buffers[-1]).cast("B")).digest()]
@@ -84,7 +90,10 @@ def _repeated(item: bytes, count: int) -> bytes:
 
 
 def _finish(rows: int, columns: list[tuple[str, pa.DataType, list[bytes]]]) -> str:
-    parts = [_field(name, t).encode() + b"".join(digests) for name, t, digests in columns]
+    parts = [
+        (_simple_field(name, t.id) or _field(name, t).encode()) + b"".join(digests)
+        for name, t, digests in columns
+    ]
     return blake3(b"".join([_TABLE_PREFIX, rows.to_bytes(8, "little"), *parts])).hexdigest()
 
 
@@ -110,9 +119,14 @@ def _field(name: str, t: pa.DataType) -> str:
     return f"{_counted(name)}={_spelling(t)};"
 
 
+@lru_cache(256)
+def _simple_field(name: str, type_id: int) -> bytes | None:
+    return _field(name, _SIMPLE_TYPES[type_id]).encode() if type_id in _SIMPLE_TYPES else None
+
+
 def _spelling(t: pa.DataType) -> str:
-    if t.id in _SIMPLE_SPELLINGS:
-        return _SIMPLE_SPELLINGS[t.id]
+    if simple := _SIMPLE_SPELLINGS.get(t.id):
+        return simple
     if isinstance(t, pa.FixedShapeTensorType):
         axes = zip(
             t.shape, t.permutation or range(len(t.shape)), t.dim_names or [""] * len(t.shape), strict=True
@@ -121,10 +135,6 @@ def _spelling(t: pa.DataType) -> str:
         return f"tensor({spelled}{_spelling(t.value_type)})"
     if isinstance(t, pa.BaseExtensionType):
         return f"extension({_counted(t.extension_name)},{_spelling(t.storage_type)})"
-    if types.is_integer(t):
-        return f"{'int' if types.is_signed_integer(t) else 'uint'}{t.bit_width}"
-    if types.is_floating(t):
-        return f"float{t.bit_width}"
     if types.is_decimal(t):
         return f"decimal{t.bit_width}({t.precision},{t.scale})"
     if types.is_time(t):

@@ -1,13 +1,26 @@
-"""Writing a column as light pages, which `assemble` reads as it does serialized batches."""
+"""Flat columns without nulls, as light pages. `assemble` reads those as it does serialized batches.
 
-from typing import NamedTuple
+A call to pyarrow costs a busy node more than a hundred values do, so `Light` and `Flat` make no array until asked.
+"""
 
+from typing import Annotated, ClassVar, NamedTuple, TypeAlias
+
+import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from hedgerow.values import _light
 from hedgerow.values.assembly import Layout, allocate, assemble, shape
 
+PAGE_BYTES = 64 << 10
+MOST_LIGHT_BYTES = 4 << 20
+_Bounds: TypeAlias = Annotated[list[int], msgspec.Meta(max_length=2 * MOST_LIGHT_BYTES // PAGE_BYTES)]
+"""Those of the pages in a request. Any two pages in a row stand for more than `PAGE_BYTES`."""
+_NUMBERS = [f"{kind}{bits}" for kind in ("int", "uint") for bits in (8, 16, 32, 64)] + ["float", "double"]
+LIGHT_TYPES = {name: pa.type_for_alias(name) for name in ("string", "binary", *_NUMBERS)}
+_KINDS = {type.id: name for name, type in LIGHT_TYPES.items()}
+_WIDTHS = {name: shape(type)[1] for name, type in LIGHT_TYPES.items()} | {"string": 0, "binary": 0}
 _START = np.zeros(1, np.int64)
 
 
@@ -19,23 +32,104 @@ class Paged(NamedTuple):
     data: bytes | memoryview
 
 
-def light_pages(array: pa.Array, page_bytes: int) -> Paged | None:
+class _LikeAnArray(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    kind: str
+    """Among `LIGHT_TYPES`."""
+    count: Annotated[int, msgspec.Meta(gt=0, lt=1 << 31)]
+    null_count: ClassVar[int] = 0
+
+    @property
+    def type(self) -> pa.DataType:
+        return LIGHT_TYPES[self.kind]
+
+    def __len__(self) -> int:
+        return self.count
+
+
+class Flat(_LikeAnArray, frozen=True):
+    """The buffers of a canonical array. Numbers have no offsets."""
+
+    offsets: bytes
+    data: bytes
+
+    def array(self) -> pa.Array:
+        buffers = (self.offsets, self.data) if self.offsets else (self.data,)
+        return pa.Array.from_buffers(self.type, self.count, [None, *map(pa.py_buffer, buffers)])
+
+
+class Light(_LikeAnArray, frozen=True):
+    """The pages of a column, as a request sends them and a segment stores them."""
+
+    nbytes: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+    """Those of its array."""
+    starts: _Bounds
+    offsets: _Bounds
+    pages: memoryview
+
+    @classmethod
+    def of(cls, column: pa.ChunkedArray) -> "Light | None":
+        """None unless it has such a type and no null. Of malformed buffers, Arrow can say more."""
+        if not (kind := _KINDS.get(column.type.id)) or column.null_count:
+            return None
+        try:
+            array = column.chunk(0) if column.num_chunks == 1 else pa.concat_arrays(column.chunks)
+            return cls(kind, len(array), *_encode(array, _WIDTHS[kind], PAGE_BYTES))
+        except ValueError:
+            return None
+
+    def expand(self) -> Flat:
+        """This is also the check of pages from outside. Unless it raises `ValueError`, they may be stored."""
+        if (width := _WIDTHS.get(self.kind)) is None:
+            raise ValueError(f"light pages cannot have the type {self.kind!r:.40}")
+        offsets, data, is_ascii = _light.expand(
+            self.pages, self.starts, self.offsets, width, self.count, self.nbytes, PAGE_BYTES
+        )
+        flat = Flat(self.kind, self.count, offsets, data)
+        if not is_ascii and self.kind == "string":
+            flat.array().validate(full=True)
+        return flat
+
+    def take(self, order: NDArray[np.int64]) -> "Light":
+        flat, width = self.expand(), _WIDTHS[self.kind]
+        buffers = _light.gather(flat.offsets, flat.data, width, order)
+        return Light(self.kind, len(order), *_light.encode(*buffers, width, 0, len(order), PAGE_BYTES))
+
+    def may_contain(self, byte: bytes) -> bool:
+        """False only if no value has this byte. The pages must have been checked."""
+        return _light.may_contain(self.pages, self.offsets, byte)
+
+    def get_total_buffer_size(self) -> int:
+        return self.nbytes
+
+
+Column: TypeAlias = pa.Array | Light
+
+
+def as_array(column: Column | Flat) -> pa.Array:
+    flat = column.expand() if isinstance(column, Light) else column
+    return flat.array() if isinstance(flat, Flat) else flat
+
+
+def light_pages(column: Column, page_bytes: int = PAGE_BYTES) -> Paged | None:
     """None if it has nulls, or a type that no light page can hold."""
-    layout, width, _ = shape(array.type)
-    if array.null_count or not (layout == Layout.BYTES or (layout == Layout.FIXED and width)):
+    if isinstance(column, Light):
+        return Paged(column.starts, column.offsets, column.pages)
+    layout, width, _ = shape(column.type)
+    if column.null_count or not (layout == Layout.BYTES or (layout == Layout.FIXED and width)):
         return None
-    count, first, (_, *buffers) = len(array), array.offset, array.buffers()
-    if layout == Layout.BYTES:
-        offsets, data = buffers[0].slice(4 * first, 4 * count + 4), buffers[1] or b""
-    else:
-        offsets, data = b"", buffers[0].slice(width * first, width * count)
-    packed, pages = _light.encode(offsets, data, width, count, page_bytes)
-    bounds = memoryview(packed).cast("q").tolist()
-    return Paged(bounds[: len(bounds) // 2], bounds[len(bounds) // 2 :], memoryview(pages)[: bounds[-1]])
+    return Paged(*_encode(column, width * (layout == Layout.FIXED), page_bytes)[1:])
 
 
-def length_range(array: pa.Array) -> tuple[int, int]:
+def _encode(array: pa.Array, width: int, page_bytes: int) -> tuple[int, list[int], list[int], memoryview]:
+    buffers = array.buffers()
+    offsets, data = b"" if width else buffers[1], buffers[-1] or b""
+    return _light.encode(offsets, data, width, array.offset, len(array), page_bytes)
+
+
+def length_range(array: pa.Array | Flat) -> tuple[int, int]:
     """The bytes of the shortest and the longest of one or more strings or binaries."""
+    if isinstance(array, Flat):
+        return _light.length_range(array.offsets)
     return _light.length_range(array.buffers()[1].slice(4 * array.offset, 4 * len(array) + 4))
 
 

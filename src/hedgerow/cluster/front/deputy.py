@@ -18,6 +18,7 @@ from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.util.threads import Pool
+from hedgerow.values import Data
 
 HANDED_OVER = "handed-over"
 """The query of a request that was sent on. Its sender holds a place at a gate, and fronts may disagree on the leader.
@@ -47,14 +48,14 @@ class Deputy:
         return leader is None or leader.name != self._me.name
 
     async def serve(
-        self, token: str, request: Request[Any], data: pa.Table | None, needed_seconds: float
+        self, token: str, request: Request[Any], data: Data | None, needed_seconds: float
     ) -> tuple[Any, pa.Table | None]:
         return await asyncio.get_running_loop().run_in_executor(
             self._threads, self._hand_over, token, request, data, needed_seconds
         )
 
     def _hand_over(
-        self, token: str, request: Request[Any], data: pa.Table | None, needed_seconds: float
+        self, token: str, request: Request[Any], data: Data | None, needed_seconds: float
     ) -> tuple[Any, pa.Table | None]:
         if (leader := self._leader()) is None or leader.name == self._me.name:
             raise Unavailable("no other node is known to lead the refs")
@@ -71,7 +72,7 @@ class Deputy:
         raise Unavailable("no other node could serve the request")
 
     def _send(
-        self, node: Node, query: str, token: str, request: Request[Any], data: pa.Table | None
+        self, node: Node, query: str, token: str, request: Request[Any], data: Data | None
     ) -> tuple[Any, pa.Table | None]:
         from hedgerow.client.http.connection import Connection  # Few fronts ever need the client.
 

@@ -313,7 +313,7 @@ class Front:
         else:
             body = await self._receive(http, visit, kind, size)
             request, data = await offload(size, wire.decode_request, body, kind)
-            del body  # Light columns do not need it.
+            del body  # Columns that have been expanded do not need it.
         # Data may stand for far more than its size, as a dictionary's does.
         size = max(size, await weigh(data)) if data and is_operation else size
         request_class, cost_bytes = request.own_cost.of(size, len(data) if data else 0)

@@ -205,16 +205,17 @@ async def segments_of_values(
     return met(await complete_for(await engine.index.probe(claims, before - 1), version, with_past=True))
 
 
-async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:
+async def require_rows(engine: Engine, version: Version, ids: values.Column, claims: Claims) -> I64:
     addresses = await find_rows(version, await probe_live(engine, claims, version), len(ids))
     require(ids, addresses)
     return addresses
 
 
-def require(ids: pa.Array, addresses: I64) -> None:
-    if len(absent := np.flatnonzero(addresses == 0)):
+def require(ids: values.Column, addresses: I64) -> None:
+    if np.count_nonzero(addresses) < len(addresses):
+        absent = np.flatnonzero(addresses == 0)
         others = f", nor {len(absent) - 1} more of the ids" if len(absent) > 1 else ""
-        raise NotFound(f"there is no sample {ids[int(absent[0])].as_py()!r}{others}")
+        raise NotFound(f"there is no sample {values.as_array(ids)[int(absent[0])].as_py()!r}{others}")
 
 
 async def find_values(

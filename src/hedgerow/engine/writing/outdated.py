@@ -40,15 +40,17 @@ class Reading:
         is_same = commit.line == ref.line and commit.manifest.removals == draft.target.manifest.removals
         return cls(draft, await draft.engine.commits.version(commit_id), inputs, is_same)
 
-    async def rows(self, intake: Intake, producer: str, keys: Sequence[str]) -> tuple[I64, Mask]:
-        """The anchors of the rows that were read, and which may get these keys: those that are still there with the
-        same payload and inputs, and that no detach has named since.
+    async def rows(self, intake: Intake, producer: str, keys: Sequence[str]) -> I64:
+        """The anchors of the rows that were read, or 0 unless they may get these keys: they are still there with the
+        same payload and inputs, and no detach has named them since.
 
         That they stay so until the draft lands is among its premises.
         """
         engine, target = self.draft.engine, self.draft.target
         version = target if self.has_same_rows else self.version
-        then = now = await lookup.require_rows(engine, version, intake.table["id"], intake.claims)
+        then = now = await lookup.require_rows(engine, version, intake.columns["id"], intake.claims)
+        if self.has_same_rows and not self.inputs:
+            return now
         remain = np.ones(len(then), bool)
         if not self.has_same_rows:
             now = await row_revisions.translate(engine, then, self.version, target)
@@ -60,7 +62,7 @@ class Reading:
             at = np.flatnonzero(remain)
             remain[at] = await self._have_same_keys(other, read, then[at], now[at])
         self.draft.rests_on_gaps -= {key_column(producer, key) for key in keys}  # It changes those cells.
-        return now, remain
+        return np.where(remain, now, 0)
 
     async def derive(self, producer: str, keys: Sequence[str], tested: Sequence[str]) -> None:
         """Have the draft record the inputs that can change: those of `fn`, but not the columns that were `tested`.

@@ -22,6 +22,7 @@ from hedgerow.service.fingerprints import EXACT, call_of, fingerprint
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
 from hedgerow.util.tasks import map_limited, offload
+from hedgerow.values import Data
 
 
 def intent_of(
@@ -108,7 +109,7 @@ async def protect(engine: Engine, permit: Permit, request: messages.Protect) -> 
 
 
 @handler
-async def attach(engine: Engine, permit: Permit, request: messages.Attach, data: pa.Table) -> Outcome:
+async def attach(engine: Engine, permit: Permit, request: messages.Attach, data: Data) -> Outcome:
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, request.producer)
 
     async def write(attempt: Attempt) -> Outcome:
