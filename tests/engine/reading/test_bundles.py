@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections import Counter
 from itertools import count, cycle, islice
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -297,6 +299,49 @@ def test_a_bundler_leaves_a_producer_that_has_passed_to_another_machine(tmp_path
         await former.round()
 
     asyncio.run(work())
+
+
+@pytest.mark.parametrize("slack", [1, 8])
+def test_segments_gather_and_a_stand_in_waits_longer(tmp_path, scattered, cold_read, monkeypatch, slack):
+    wanted, clock, listed = scattered(32), SimpleNamespace(monotonic=lambda: 0), []
+    times = iter([bundler._GATHER_SECONDS * slack - 0.1, bundler._GATHER_SECONDS * slack])
+
+    async def round(self):
+        await self.round()
+        listed.extend(map(bool, await self._engine.refs.get(records.BUNDLE + "p")))
+        if not (now := next(times, None)):
+            raise TimeoutError
+        clock.monotonic = lambda: now
+
+    async def work():
+        await Bundler(await open_folder(tmp_path), "test", lambda _: slack).run()
+
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr(bundler, "time", clock)
+        patch.setattr(Bundler, "_try_round", round)
+        asyncio.run(work())
+    assert listed == [False, False, True]
+    assert_bundled(tmp_path, cold_read, wanted)
+
+
+@pytest.mark.parametrize("harm", [None, "spoilt", "refused"])
+def test_a_segment_is_read_once_unless_that_goes_wrong(tmp_path, scattered, cold_read, monkeypatch, harm):
+    wanted, get, reads = scattered(4), FolderObjects.get, Counter()
+
+    async def unreliable(self, name, span=None):
+        data = await get(self, name, span)
+        reads[name] += bool(span)
+        if harm and span and not span.offset:
+            if harm == "refused":
+                raise hedgerow.Unavailable("a holder is away")
+            return bytes(byte ^ (at % 500 == 499) for at, byte in enumerate(bytes(data)))
+        return data
+
+    with monkeypatch.context() as patch:
+        patch.setattr(FolderObjects, "get", unreliable)
+        assert bundle(tmp_path).bundles
+    assert reads.total() > 4 if harm else reads.total() == 4
+    assert_bundled(tmp_path, cold_read, wanted)
 
 
 def test_a_part_is_not_listed_after_its_epoch_was_swept(tmp_path, scattered, cold_read, monkeypatch):

@@ -5,7 +5,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
@@ -13,15 +13,19 @@ from msgspec.structs import replace
 
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import claims
 from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, BundleList, Entries, Part, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
-from hedgerow.format.segment import Segment, decode_type
-from hedgerow.storage.objects import Lost
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Lost, Objects
+from hedgerow.storage.prefetched import Prefetched
+from hedgerow.util.sorting import ascending_order
+from hedgerow.util.tasks import map_eagerly, spawn
 
 FAN_IN = 16
 MAX_VALUE_BYTES = 256
@@ -31,7 +35,11 @@ _MAX_MERGED_PARTS = 4
 _TINY_VALUES = 64
 _PART_BYTES = 24 << 20
 _BATCH_SEGMENTS = 1024
+_SEGMENTS_A_READ = 128
+_CACHE_BYTES = 1 << 20
 _READ_PAGES = 16
+_GATHER_SECONDS = 2
+"""A bundle costs a dozen calls whatever its size, so a bundler that runs for good lets segments gather."""
 _QUIET_SECONDS = 5
 _LOOK_BACK = 1 << 17
 """Segments that stay too few to bundle are forgotten this far back in the log."""
@@ -47,6 +55,11 @@ def is_scattered(segment: Segment) -> bool:
         and (segment.size <= _TINY_VALUES or segment.claim_count * 4 > segment.size)
         and segment.data_bytes <= segment.size * MAX_VALUE_BYTES + 4096
     )
+
+
+class _Pending(NamedTuple):
+    number: int
+    heard: float
 
 
 class _Change(NamedTuple):
@@ -65,13 +78,15 @@ class Bundler:
         self._cursor_key = records.BUNDLER + name
         self._slack = slack
         self._saved = self._next = 0
-        self._pending: dict[str, deque[int]] = {}
+        self._pending: dict[str, deque[_Pending]] = {}
+        self._gather_seconds = 0
         self._heard: dict[str, float] = {}
         """When each producer that may need work last wrote."""
         self._merging: set[str] = set()
         self._task: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
+        self._gather_seconds = _GATHER_SECONDS
         while True:
             await self._try_round()
             await asyncio.sleep(0.5)
@@ -95,7 +110,7 @@ class Bundler:
             del self._heard[producer], self._pending[producer]
             return True
         quiet = time.monotonic() - heard > _QUIET_SECONDS * slack
-        if quiet or producer in self._merging or len(self._pending[producer]) >= FAN_IN * slack:
+        if quiet or producer in self._merging or self._is_due(producer, FAN_IN * slack, slack):
             self._merging.discard(producer)
             try:
                 if await self._tend(producer, 1 if quiet else FAN_IN * slack, slack):
@@ -107,6 +122,11 @@ class Bundler:
         if quiet:
             del self._heard[producer]
         return True
+
+    def _is_due(self, producer: str, enough: int, slack: int) -> bool:
+        """By the count alone, a stand-in would repeat the work for any fast producer."""
+        pending = self._pending[producer]
+        return len(pending) >= enough and time.monotonic() - pending[0].heard >= self._gather_seconds * slack
 
     async def _try_round(self) -> None:
         try:
@@ -124,17 +144,17 @@ class Bundler:
         while entries := await self._engine.log.follow(self._next):
             for number, segment in enumerate(entries, self._next):
                 if segment and segment.producer and is_scattered(segment) and self._slack(segment.producer):
-                    self._pending.setdefault(segment.producer, deque()).append(number)
-                    self._heard[segment.producer] = time.monotonic()
+                    self._heard[segment.producer] = now = time.monotonic()
+                    self._pending.setdefault(segment.producer, deque()).append(_Pending(number, now))
             self._next += len(entries)
             if len(entries) < FAN_IN * 4:
                 return
 
     async def _save_cursor(self) -> None:
-        for producer, numbers in list(self._pending.items()):
-            if producer not in self._heard and (not numbers or numbers[0] < self._next - _LOOK_BACK):
+        for producer, pending in list(self._pending.items()):
+            if producer not in self._heard and (not pending or pending[0].number < self._next - _LOOK_BACK):
                 del self._pending[producer]
-        cursor = min((numbers[0] for numbers in self._pending.values() if numbers), default=self._next)
+        cursor = min((pending[0].number for pending in self._pending.values() if pending), default=self._next)
         if cursor >= self._saved + _SAVE_EVERY:
             await self._engine.refs.commit({}, {self._cursor_key: records.encode(cursor)})
             self._saved = cursor
@@ -144,11 +164,11 @@ class Bundler:
         pending = self._pending[producer]
         while True:
             _, listing, revision = await self._read(producer)
-            while pending and pending[0] <= listing.upto:
+            while pending and pending[0].number <= listing.upto:
                 pending.popleft()
-            if len(pending) < max(enough, 1 if listing.bundles else FAN_IN):
+            if not self._is_due(producer, max(enough, 1 if listing.bundles else FAN_IN), slack):
                 break
-            upto, made = await self._bundle(producer, list(pending)[:_BATCH_SEGMENTS])
+            upto, made = await self._bundle(producer, [it.number for it in pending][:_BATCH_SEGMENTS])
             await self._publish(producer, _Change([], made, range(listing.upto, upto)))
         if group := _due_to_merge(listing.bundles, FAN_IN * slack):
             await self._publish(producer, _Change(group, await self._merge(producer, group)))
@@ -207,8 +227,9 @@ class Bundler:
         sizes = np.cumsum([found[n].data_bytes + 16 * found[n].size if n in found else 0 for n in numbers])
         numbers = numbers[: int(sizes.searchsorted(2 * _PART_BYTES)) + 1]
         families: dict[bytes, list[Entries]] = {}
-        for entries in await map_limited(lambda n: self._entries(n, found.get(n)), numbers, 32):
-            if entries:
+        for start in range(0, len(numbers), _SEGMENTS_A_READ):
+            some = {n: found[n] for n in numbers[start : start + _SEGMENTS_A_READ] if n in found}
+            for entries in await self._entries(producer, some):
                 families.setdefault(entries.values.schema.serialize().to_pybytes(), []).append(entries)
         made = []
         for schema, parts in families.items():
@@ -216,20 +237,26 @@ class Bundler:
             made.append(Bundle(schema, len(entries.rows), (await self._store(producer, [entries]),)))
         return numbers[-1], made
 
-    async def _entries(self, number: int, segment: Segment | None) -> Entries | None:
-        if segment is None or segment.producer is None:
-            return None
-        segments = self._engine.segments
-        try:
-            header, claims = await segments.header(segment), await segments.claims(segment)
-            types = {key: decode_type(header.columns[key].type) for key in sorted(segment.keys)}
-            columns = await segments.read(segment, types)
-        except Unavailable:
-            if (await self._engine.log.read(number, 1))[0]:
-                raise
-            return None  # It was collected after we read its entry.
-        batch = pa.record_batch(columns)
-        return Entries(claimed_addresses(segment.producer, claims), np.full(segment.size, number), batch)
+    async def _entries(self, producer: str, found: dict[int, Segment]) -> list[Entries]:
+        """Each segment is fetched in one piece, and all share a call to each holder."""
+        engine, objects = self._engine, Prefetched(self._engine.objects)
+        await objects.fetch({segment.object: segment.header_span() for segment in found.values()})
+        segments = Segments(engine.log, cast(Objects, objects), _CACHE_BYTES)
+
+        async def read(number: int) -> Entries | None:
+            segment = found[number]
+            try:
+                types = await segments.types(segment)
+                values = await segments.read(segment, {key: types[key] for key in sorted(segment.keys)})
+                claimed = await claims.read(objects.get, engine.store, segment)
+            except Unavailable:
+                if (await engine.log.read(number, 1))[0]:
+                    raise
+                return None  # It was collected after we read its entry.
+            rows = claimed_addresses(producer, claimed)
+            return Entries(rows, np.full(segment.size, number), pa.record_batch(values))
+
+        return list(filter(None, await map_eagerly(read, list(found), len(found))))
 
     async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:
         """One bundle for all, without the values of collected segments. None, if one of them is lost or damaged."""
@@ -304,7 +331,7 @@ async def _interleave(inputs: list[AsyncIterator[Entries]]) -> AsyncIterator[Ent
 
 def _sorted(parts: list[Entries]) -> Entries:
     joined = Entries.join(parts)
-    return joined.take(np.argsort(joined.rows, kind="stable"))
+    return joined.take(ascending_order(joined.rows))
 
 
 def _due_to_merge(bundles: Sequence[Bundle], enough: int) -> list[Bundle]:
