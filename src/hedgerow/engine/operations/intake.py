@@ -13,7 +13,7 @@ from hedgerow.api import limits
 from hedgerow.api.column_names import IMPORTER, OMITTED, SUPERSEDES, key_column
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
-from hedgerow.format.claims import Claims, claim_ids, run_starts
+from hedgerow.format.claims import Claims, claim_ids, claim_texts, run_starts
 from hedgerow.values import Columns, Flat, Light, Sent
 
 _TEXT, _BYTES, _NULL = pa.string(), pa.binary(), pa.null()
@@ -93,7 +93,7 @@ def take_in(secret: bytes, data: values.Data, producer: str | None) -> Intake:
     kept = {name: given[name] for name in names} if index else given
     has_large = producer is None and "payload" in kept and _has_large_payloads(kept["payload"])
     digests = _digests(kept, given)
-    claims = claim_ids(secret, values.as_array(ids))
+    claims = claim_texts(secret, ids.offsets, ids.data) if isinstance(ids, Flat) else claim_ids(secret, ids)
     columns = Columns([(name, unchecked[name] if isinstance(it, Flat) else it) for name, it in kept.items()])
     if claims.share_keys():
         columns, claims = _drop_repeats(columns, claims)
