@@ -14,6 +14,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import check_version, records
 from hedgerow.format.records import Store, decode
 from hedgerow.storage.refs import Entry, Guard, Moved, Refs
+from hedgerow.storage.rereading import reread
 
 
 class Incarnation(Store, frozen=True, array_like=True):
@@ -48,7 +49,7 @@ class BoundRefs:
 
     async def get(self, *keys: str) -> list[Entry | None]:
         try:
-            *found, stored = await self._refs.get(*keys, records.STORE)
+            *found, stored = await reread(self._refs.get, *keys, records.STORE)
         except Moved:
             raise Replaced from None
         if stored is None or stored.value != self._record:
@@ -61,7 +62,7 @@ class BoundRefs:
     async def scan(
         self, start: str, end: str, limit: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
-        return await self._refs.scan(start, end, limit, most_bytes)
+        return await reread(self._refs.scan, start, end, limit, most_bytes)
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         try:

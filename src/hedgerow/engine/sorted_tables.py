@@ -10,6 +10,7 @@ import xxhash
 
 from hedgerow.format.records import SortedTable, decode, encode
 from hedgerow.storage.objects import Absent, Objects, object_name
+from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import Cache, map_limited
 
 Pairs: TypeAlias = list[tuple[str, bytes]]
@@ -91,7 +92,7 @@ class SortedTables:
 
     async def node(self, name: str) -> Node:
         async def fetch() -> tuple[Node, int]:
-            data = zlib.decompress(await self._objects.get(name))
+            data = zlib.decompress(await reread(self._objects.get, name))
             node = decode(data, type=Node)
             return node, len(data) + _BYTES_PER_KEY * len(node.keys)
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Protocol, TypeAlias
 
 from hedgerow.storage.objects import Bytes, Objects, Span
+from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import map_eagerly, spawn
 
 Wanted: TypeAlias = tuple[str, Span | None]
@@ -28,17 +29,17 @@ class Gathering(ABC):
 async def get_many(objects: Objects, wanted: Sequence[Wanted]) -> list[Bytes]:
     """What `get` gives for each, or the first failure. The caller bounds the bytes, since all are held at once."""
     if len(wanted) == 1:
-        return [await objects.get(*wanted[0])]
+        return [await reread(objects.get, *wanted[0])]
     if isinstance(objects, Gathering):
-        return await objects.get_many(wanted)
-    return await map_eagerly(lambda each: objects.get(*each), wanted, READS_AT_ONCE)
+        return await reread(objects.get_many, wanted)
+    return await map_eagerly(lambda each: reread(objects.get, *each), wanted, READS_AT_ONCE)
 
 
 def gathered(objects: Objects) -> Get:
     """A `get` for many tasks at once. The reads that begin in one turn of the loop are made together."""
     if isinstance(objects, Gathering):
         return _Gatherer(objects).get
-    return lambda name, span=None: objects.get(name, span)
+    return lambda name, span=None: reread(objects.get, name, span)
 
 
 class _Gatherer:

@@ -16,8 +16,9 @@ from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.gathering import Get, gathered
-from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.storage.objects import Bytes, Objects, Span
 from hedgerow.storage.refs import REIGN, Refs
+from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import Cache, map_limited, map_until_failure
 
 BLOCK = 512
@@ -71,9 +72,7 @@ class Log:
         scanned = await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count)
         parts = [decode(stored.value, type=LogPart) for _, stored in scanned]
         names = [it.entries for it in parts if isinstance(it.entries, str) and it.first < first + count]
-        moved = iter(
-            await map_until_failure(self._objects.get, names, _PARTS_AT_ONCE, Unavailable) if names else ()
-        )
+        moved = iter(await map_until_failure(self._get, names, _PARTS_AT_ONCE, Unavailable) if names else ())
         entries: list[Segment | None] = []
         for part in parts:
             skip = first + len(entries) - part.first
@@ -142,6 +141,9 @@ class Log:
             wanted = {index: some for index, some in wanted.items() if not all(map(found.get, some))}
         return found, wanted
 
+    async def _get(self, name: str, span: Span | None = None) -> Bytes:
+        return await reread(self._objects.get, name, span)
+
     @cached_property
     def _get_together(self) -> Get:
         return gathered(self._objects)
@@ -151,7 +153,7 @@ class Log:
 
     async def all_claims(self, segment: Segment) -> Claims:
         """In the order of their positions."""
-        return await claims.read(self._objects.get, await self._secrets(), segment)
+        return await claims.read(self._get, await self._secrets(), segment)
 
     async def is_lost(self, segment: Segment) -> bool:
         """Whether all who might hold its object have answered, and none has an intact copy."""
@@ -182,7 +184,7 @@ class Log:
         (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
         if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
             return []
-        entries = decode(await self._objects.get(part.entries), type=list[Segment | None])
+        entries = decode(await self._get(part.entries), type=list[Segment | None])
         return entries if index else [None, *entries]
 
     async def _block(self, index: int, number: int) -> list[Segment | None]:

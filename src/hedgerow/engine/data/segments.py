@@ -24,6 +24,7 @@ from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.storage.rereading import reread
 from hedgerow.util import room
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
@@ -116,7 +117,7 @@ class Segments:
 
     async def header(self, segment: Segment) -> Header:
         return self._headers.get(segment.object) or self._keep_header(
-            segment, await self._objects.get(segment.object, segment.header_span())
+            segment, await reread(self._objects.get, segment.object, segment.header_span())
         )
 
     async def headers(self, segments: Collection[Segment]) -> list[Header]:

@@ -12,6 +12,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import Bytes, Damaged, Objects, epoch_of, epoch_prefix, is_intact
 from hedgerow.storage.refs import REIGN, Refs
+from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
 RIDING_BYTES = 8 << 10
@@ -78,7 +79,9 @@ class Packs:
     async def read_old(self, name: str) -> Bytes:
         with suppress(Unavailable):
             return await self._objects.get(name)
-        return await self._riding(name) or await self._objects.get(name)
+        if data := await self._riding(name):
+            return data
+        return await reread(self._objects.get, name)
 
     async def riding(self, epochs: range) -> list[str]:
         """The packs of these epochs that are not yet known to be objects."""
