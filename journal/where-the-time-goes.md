@@ -3,3 +3,43 @@
 **The question for separate machines.** On 13 servers with 800 million rows and 4,000 workers, what stops the rate: processors, links, disks, one serial loop, or waiting?
 One machine cannot say. Its 13 nodes share 32 cores and one disk, and have no links and no round trip. Five client machines are the fewest that can fill the servers' links.
 The same run is repeated after each large change, in turn with 0.8.0.
+
+**Method.** Eighteen virtual machines of eight cores and 32 GiB, with a round trip of 3 ms, and the servers as `cluster init` leaves them, with TLS. `benchmarks/time_spent.py` sampled each machine every second.
+Their traffic goes through tunnels that use their own cores. Machines differ by two times from one loan to the next, so only runs in turn compare. Every figure is one run, and no answer was wrong.
+
+## Before the work on rounds (`c6769c18`)
+
+These were slow machines: 0.8.0 took 80 ms a cycle on them, and 38 on an earlier loan.
+
+**The limits, measured.** With every server sending to every other, the 13 links received 3.74 GB/s (181 to 405 MB/s each), and that alone took 38% of the cores. Disks wrote 1 GB/s or more.
+A cycle needs at least 1,193 kB on the wire: 413 of upload, 572 of fragments, 192 of claims and 16 of records. So the links end at **3,140 cycles a second.** Disks (740 kB) and the bytes' own CPU (8 ms here) would allow over twice that.
+
+| phase | took | the limit | half of the clients done | 90%, and the last of five | typical request; slowest 1%, ms |
+| --- | --- | --- | --- | --- | --- |
+| Load 800 million rows, 40 imports at a time | 113 s | 49 s: its 185 GB over the links | 105 s | 113 s | |
+| 20,800 cycles, 800 workers back to back | 30 s: 693 a second | 6.6 s | All stop by the clock | | Branch 116; 394. Write 508; 1,116. Merge 297; 962. Delete 115; 378. Cycle 1,090; 2,381 |
+| 333 cycles a second, 4,000 open branches | Kept up | | All stop by the clock | | Branch 45; 203. Write 178; 592. Merge 74; 441. Delete 42; 173. Cycle 371; 1,037 |
+
+With 520 workers it made 586 a second at 80 ms, and 0.8.0 then made 627 at 80 ms. So nothing had been gained yet.
+
+| servers' time, % | computing | in the kernel | taken by the host | waiting for a disk | idle | links in use | disks busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The load | 17 | 28 | 9 | 2 | 44 | 50 | 26 |
+| 693 cycles a second | 37 | 29 | 9 | 2 | 24 | 32 | 39 |
+
+| at 693 a second | cores, of 104 | busy processes | busiest loop: computing, queued for a core, asleep, % |
+| --- | --- | --- | --- |
+| Fronts | 19.0 | 39 | 56, 21, 23 |
+| `blobs` | 14.6 | 26 | 39, 28, 33 |
+| Index | 11.2 | 12 | 60, 19, 21 |
+| Keepers | 4.0 | 12 | 30, 20, 50 |
+| Journal | 3.3 | 13 | 57, 25, 18 (the leader) |
+| `home` | 0.5 | 1 | 24, 14, 62 |
+| The machines' tunnels, and kernel threads | 17 | | |
+
+**The machines are busy, so each must get less to do.** Links are a third full. Every loop spends a fifth of its time queued for a core, which is why a branch, one trip to the leader, takes 116 ms.
+The leader's and the index's loops would be full at 850 a second. A cycle makes 58 sends, and at 333 a second 92, so the cost of a cycle rises as the load falls.
+By `py-spy`, `blobs` spend 13% reading the starts of records in their logs, and an index holder 29% in searches of its runs and 11% in inserts. Fronts have a flat profile, but for 9% in sending.
+
+**Why the last were last.** The five clients had equal shares of the load, and were 87% idle: each of their processes has one import in flight, and waits for it. The last sent 127 MB/s and the first 171; we did not find why.
+The host took up to 35% of a server's time, and every put goes to every server. The slowest merges overlap with others: their p99 is 4.5 s, against 0.67 for clean ones. The leader resigned once, with no fault, for losing 24% of its time.
