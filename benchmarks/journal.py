@@ -1,9 +1,9 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes, with TLS, run all but their fronts. Each worker repeats a read, three commits, an append to the
+Local nodes, with TLS, run all but their fronts. Each worker repeats a read, three commits, an append to the
 log and a real merge into one trunk. The segments are made up and claim nothing. The collector runs.
 
-    python benchmarks/journal.py FOLDER [--processes 3] [--fronts 3] [--workers 128] [--seconds 10]
+    python benchmarks/journal.py FOLDER [--nodes 3] [--processes 3] [--fronts 3] [--workers 128] [--seconds 10]
 """
 
 import argparse
@@ -96,8 +96,9 @@ async def watch(file, end):
 async def work(file, number, workers, begin, end):
     """As one front. The seconds that each cycle took, of those that ended between two times."""
     cluster = config.load(file)
-    peers = Peers(cluster, me := cluster.nodes[number % 3])
+    peers = Peers(cluster, me := cluster.nodes[number % len(cluster.nodes)])
     refs = journal.JournalRefs(cluster, peers, me)
+    refs.calls_in_rounds = True
     await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
     bound = BoundRefs(refs, (await identity.read(refs)).record)
     await refs.commit({}, {TURN: encode(Turn("", 0))})  # The collector that founded the store is long gone.
@@ -121,10 +122,10 @@ def run(file, numbers, *arguments):
     return [seconds for each in uvloop.run(fronts()) for seconds in each]
 
 
-def make_store(folder):
+def make_store(folder, nodes):
     """Found a cluster with a trunk, and stop it."""
     try:
-        described = local.up(folder, 3, cores=1)
+        described = local.up(folder, nodes, cores=1)
         hedgerow.connect(described["url"], described["token"]).create_branch("main")
     finally:
         local.down(folder)
@@ -137,6 +138,7 @@ def system_calls(process):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--fronts", type=int, default=3, help="callers with connections of their own")
     parser.add_argument("--workers", type=int, default=128, help="in each front")
@@ -144,7 +146,7 @@ def main():
     options = parser.parse_args()
     folder = options.folder.absolute()
     folder.mkdir()
-    make_store(folder)
+    make_store(folder, count := options.nodes)
     file = folder / setup.CLUSTER_FILE
     cores = max(options.processes // 3, 1)
     file.write_text("tls = true\n" + file.read_text().replace("cores = 1", f"cores = {cores}"))
@@ -156,7 +158,7 @@ def main():
         for node in config.load(file).nodes
     ]
     try:
-        time.sleep(4)
+        time.sleep(3 + count / 3)
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
         members += [child for child in children if child.cmdline()[-1] == "home"]
@@ -170,7 +172,7 @@ def main():
             before = [sum(member.cpu_times()[:2]) for member in members]
             calls = [system_calls(member) for member in members]
             watched = asyncio.run(watch(file, begin + options.seconds))
-            memory = max(member.memory_info().rss for member in members[:3]) / 1e6
+            memory = max(member.memory_info().rss for member in members[:count]) / 1e6
             calls = [system_calls(member) - then for member, then in zip(members, calls, strict=True)]
             used = [sum(member.cpu_times()[:2]) - then for member, then in zip(members, before, strict=True)]
             taken = [seconds for each in runs for seconds in each.result()]
@@ -180,13 +182,13 @@ def main():
             node.wait()
         shutil.rmtree(folder)
     costs = [seconds * 1e6 / len(taken) for seconds in used]
-    _, follower, leader = sorted(costs[:3])
+    *followers, leader = sorted(costs[:count])
     percentiles = statistics.quantiles(taken, n=100)
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
-        f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
-        f"the queue {max(costs[3:6]):.0f}, the collector {max(costs[6:]):.0f};",
-        f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
+        f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, all followers {sum(followers):.0f},",
+        f"the queue {max(costs[count : 2 * count]):.0f}, the collector {max(costs[2 * count :]):.0f};",
+        f"the leader reads or writes {max(calls[:count]) / len(taken):.1f} times a cycle",
     )
     print(f"{watched}; the largest member ends with {memory:,.0f} MB")
 

@@ -264,7 +264,7 @@ class Rig(contextlib.AsyncExitStack):
 async def outrun_the_batches(rig):
     """Write more than a leader keeps in memory, and than goes between two checkpoints."""
     for _ in range(OUTRUN_MIB // 4):
-        assert await answered(rig.refs.commit, {}, {"ballast": bytes(4 << 20)})
+        assert await answered(rig.refs.commit, {}, {"ballast": os.urandom(4 << 20)})
         await rig.write()
 
 

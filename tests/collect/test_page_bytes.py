@@ -10,7 +10,7 @@ from world import EAGER_PARKING, simulate
 
 from hedgerow.cluster.journal.consensus import key_map
 from hedgerow.cluster.journal.consensus.files import Image
-from hedgerow.cluster.journal.consensus.key_map import PIECE_BYTES, KeyMap, size_of
+from hedgerow.cluster.journal.consensus.key_map import PIECE_BYTES, KeyMap
 from hedgerow.collect import keys
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.operations.directory import Listing
@@ -88,6 +88,6 @@ def test_nor_does_it_among_parked_and_deleted_refs(most_bytes):
 
 def test_checkpoints_and_long_answers_are_encoded_in_small_pieces():
     pieces = list(KeyMap(ROWS).view())
-    assert max(map(size_of, pieces)) < PIECE_BYTES + len(CONFLICT)
+    assert max(sum(len(value) for value, _ in it.values()) for it in pieces) < PIECE_BYTES + len(CONFLICT)
     assert sorted(chain.from_iterable(pieces)) == list(ROWS)
     assert max(map(len, Image.of(ROWS).pages)) < 2 * PIECE_BYTES

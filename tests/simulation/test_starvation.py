@@ -96,7 +96,7 @@ def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
         return SimpleNamespace(op_id=op_id, plan=plan, reserve_seconds=100, rests_on_history=False)
 
     async def main():
-        reservations = Reservations(None, asyncio.Event())
+        reservations = Reservations(None, lambda: None)
         quick, slow, other, apart = (
             stale("quick", 1),
             stale("slow", 1, 2),

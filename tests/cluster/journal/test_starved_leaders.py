@@ -24,7 +24,14 @@ def test_what_counts_as_starved(looks, is_starved):
 
 @pytest.mark.parametrize(
     "own, others, resigns",
-    [(0.7, [0.6, 0.1], True), (0.7, [0.6, 0.5], False), (0.1, [0, 0], False), (0.7, [0, None], False)],
+    [
+        (0.7, [0.6, 0.1], True),
+        (0.7, [0.6, 0.5], False),
+        (0.1, [0, 0], False),
+        (0.7, [0, None], False),
+        (0.37, [0.13, 0.17], False),
+        (0.37, [0.05, 0.17], True),
+    ],
 )
 def test_it_resigns_only_if_the_others_can_do_better_without_it(own, others, resigns):
     statuses = [

@@ -1,26 +1,29 @@
 """Calls to the journal's leader, whoever that is now."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain
 from math import inf
-from operator import itemgetter
 from time import monotonic
+from typing import TypeVar
 
-from msgspec import msgpack
+from msgspec import Raw, msgpack
 
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
+from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
+from hedgerow.cluster.journal.lists import Lists
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
     GET,
+    HEARS,
     HOLD_SECONDS,
     LEADER,
     LEADS,
@@ -28,6 +31,7 @@ from hedgerow.cluster.journal.protocol import (
     SCAN,
     STATUS,
     VOTING,
+    Decided,
     Lead,
     LeaderMethod,
     Status,
@@ -38,13 +42,15 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.hedging import first_answer
-from hedgerow.storage.refs import Entry, Guard, Life
+from hedgerow.storage.refs import REIGN, Entry, Guard, Life
 from hedgerow.util.tasks import abandon, spawn
 
 _SEARCH_SECONDS = 2.5
 _RETRY_SECONDS = 0.05
 _WATCH_SECONDS = 0.05
 """A process that was idle during an election learns of it only through a call that waits."""
+_TENURE_SECONDS = 0.25
+"""A leader that has committed has no successor for this long, unless it says so or its connections end."""
 _HEDGE_SECONDS = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
@@ -52,6 +58,9 @@ _LARGE_CORES = 16
 """Where zones have this many, the leader is spared what a follower can answer."""
 
 _encode = msgpack.encode
+
+T = TypeVar("T")
+U = TypeVar("U")
 
 
 class JournalRefs:
@@ -71,6 +80,20 @@ class JournalRefs:
         self.vigil: Vigil | None = None
         self._last_leader: Node | None = None
         self._lead: Lead | None = None
+        self._proved_at = -inf
+        """When the leader last answered a list of transactions or appends."""
+        self._doubts = 0
+        """Says which follower to ask about the leader next."""
+        self.rounds, self.early_rounds = Rounds(FOR_THE_BATCH), Rounds(FOR_ANOTHER_CALL)
+        self.calls_in_rounds = False
+        """Whether calls wait for the leader's beat here. That saves messages where many requests are under way."""
+        self._gets = self.lists(GET.name, self._get_all)
+        self._quick_gets = self.lists(GET.name, self._get_all, self.early_rounds)
+        """They go apart, since `REIGN` may make only its own caller's read stale."""
+        # A transaction is sent once only: a second try would report a failed guard if the first had been applied.
+        self._commits: Lists[Raw, int | None] = self.lists(
+            COMMIT.name, partial(self.decide, COMMIT, attempts=1)
+        )
         peers.on_suspicion.append(self._suspect)
         peers.live.on_change.append(self._doubt_if_outdated)
 
@@ -89,17 +112,42 @@ class JournalRefs:
         return not self._leader and monotonic() - self._missed_at < _SEARCH_SECONDS
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        return await self.call(GET, keys)
+        # Keys that cannot be encoded fail here, before they have joined a list.
+        return await (self._quick_gets if REIGN in keys else self._gets).add(keys, len(_encode(keys)))
+
+    async def _get_all(self, reads: list[tuple[str, ...]]) -> list[list[Entry | None]]:
+        wanted = tuple(dict.fromkeys(chain.from_iterable(reads)))
+        found = dict(zip(wanted, await self.call(GET, wanted), strict=True)).__getitem__
+        return [list(map(found, keys)) for keys in reads]
 
     async def scan(
         self, start: str, end: str, limit: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
         pages = await self.call(SCAN, (start, end, limit, most_bytes))
-        return sorted(chain.from_iterable(map(dict.items, pages)), key=itemgetter(0))[:limit]
+        return list(chain.from_iterable(map(dict.items, pages)))
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
-        """It is sent once only: a second try would report a failed guard if the first had been applied."""
-        return await self.call(COMMIT, (guards, changes), 1)
+        return await self._commits.add(Raw(encoded := _encode((guards, changes))), len(encoded))
+
+    def lists(
+        self, name: str, send: Callable[[list[T]], Awaitable[Iterable[U]]], rounds: Rounds | None = None
+    ) -> Lists[T, U]:
+        def when_due(start: Callable[[], object]) -> None:
+            if self.calls_in_rounds:
+                (rounds or self.rounds).join(start)
+            else:
+                asyncio.get_running_loop().call_soon(start)
+
+        return Lists(send, when_due, lambda: ("journal", name, self._leader.name if self._leader else "none"))
+
+    async def decide(
+        self, method: LeaderMethod[Request, Decided], request: Request, attempts: int = _ATTEMPTS
+    ) -> list[int | None]:
+        verdicts, pace = await self.call(method, request, attempts)
+        self._proved_at = monotonic()
+        self.rounds.hear(pace)
+        self.early_rounds.hear(pace)
+        return verdicts
 
     async def voting(self) -> Voting:
         return await self.call(VOTING, None)
@@ -239,13 +287,34 @@ class JournalRefs:
         asyncio.get_running_loop().call_later(_WATCH_SECONDS, self._watch)
 
     def _watch(self) -> None:
-        """A leader that is paused or cut off refuses nothing. So while calls are slow, ask for its successor."""
+        """A leader that is paused or cut off refuses nothing. So while calls are slow, ask for its successor.
+
+        They are slow under load too, when a search by every process at every member would only add to that. So first
+        ask one follower at a time. Those miss their leader for some ticks before they elect another.
+        """
         self._is_watched = False
-        if self._calls:
-            self._watch_later()
-            leader = self._leader if len(self._members) > 1 else None
-            if leader and (self._peers.is_behind(leader, "journal") or self._peers.is_behind(leader, "home")):
-                self._searching()
+        if not self._calls:
+            return
+        self._watch_later()
+        leader, peers = self._leader, self._peers
+        if not leader or monotonic() - self._proved_at < _TENURE_SECONDS:
+            return
+        if peers.is_behind(leader, "journal") or peers.is_behind(leader, "home"):
+            others = [it for it in self._members if it != leader and not peers.is_suspect(it, "journal")]
+            if others and (not self._search or self._search.done()):
+                self._doubts += 1
+                spawn(
+                    self._search_unless_heard(
+                        leader, peers.ranked(peers.live.me.name, others)[self._doubts % len(others)]
+                    )
+                )
+
+    async def _search_unless_heard(self, leader: Node, follower: Node) -> None:
+        with suppress(Unavailable):
+            if await self._peers.call(follower, "journal", HEARS, b"") == leader.id.encode():
+                return
+        if self._leader is leader:
+            self._searching()
 
     def _searching(self) -> asyncio.Task[None]:
         if not self._search or self._search.done():

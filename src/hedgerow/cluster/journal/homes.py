@@ -16,6 +16,7 @@ from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal.beat import Rounds
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.core import LocalCommitter
@@ -47,14 +48,20 @@ class ClusterCommitter:
     def __init__(self, refs: JournalRefs, local: LocalCommitter) -> None:
         self._refs = refs
         self._local = local
+        self._appends = refs.lists(APPEND.name, self._append_all)
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
-        return await self._refs.call(APPEND, (self._local.incarnation, fence, msgspec.Raw(encode(segment))))
+        return await self._appends.add((fence, msgspec.Raw(encoded := encode(segment))), len(encoded))
+
+    async def _append_all(self, appends: list[tuple[Fence, msgspec.Raw]]) -> list[int | None]:
+        return await self._refs.decide(APPEND, (self._local.incarnation, appends))
 
     async def land(self, proposal: Proposal) -> Commit | None:
         """A branch with one writer needs no home. Its first merge, or lost swap, gives it one."""
         if not (proposal.ref.shared or proposal.source):
             return await self._local.land(proposal)
+        if not proposal.reserve_seconds:  # Otherwise rivals may be waiting for their turns.
+            await self._refs.early_rounds.wait()
         return await self._refs.call_beside_leader(_LAND, (self._local.incarnation, proposal))
 
 
@@ -78,11 +85,13 @@ class QueueHome:
         self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
-    def open(self, refs: BoundRefs, objects: Objects) -> None:
+    def open(self, refs: BoundRefs, objects: Objects, rounds: Rounds | None = None) -> None:
         packs = Packs(refs, objects)
         packs.move_seconds = MOVE_SECONDS
         self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
         self._committer.queues.most_flights = _FLIGHTS
+        if rounds:
+            self._committer.queues.when_due = rounds.join
         self._opened.set()
 
     def handlers(self) -> Mapping[str, Handler]:

@@ -2,11 +2,11 @@
 
 import msgspec
 
-from hedgerow.cluster.journal.protocol import LeaderMethod
+from hedgerow.cluster.journal.protocol import Decided, LeaderMethod
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.format.segment import Segment
 
-APPEND = LeaderMethod[tuple[str, Fence, msgspec.Raw], int | None]("append")
-"""The caller's incarnation, and a `Segment`, which the leader has no need to decode."""
+APPEND = LeaderMethod[tuple[str, list[tuple[Fence, msgspec.Raw]]], Decided]("append")
+"""The caller's incarnation, and `Segment`s, which the leader has no need to decode."""
 ENTRIES = LeaderMethod[int, list[Segment | None]]("entries")
 """Some of the log from this number, as far as it is in the map. A follower answers too, if it has any."""

@@ -1,18 +1,18 @@
 """What the journal's members and their callers both need to know."""
 
-from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, TypeAlias
 
 import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
+from hedgerow.cluster.journal.beat import Pace
 from hedgerow.cluster.journal.consensus.chain import Position
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
-from hedgerow.storage.refs import Entry, Guard, Life
+from hedgerow.storage.refs import Entry, Life
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
 
@@ -96,13 +96,18 @@ class LeaderMethod(Method[Request, Answer]):
 
 GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
 SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
-"""The pages are of one instant. They are in no order, and may go beyond the limit in keys."""
-COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
+"""The pages are of one instant. They and their keys are in order."""
+Decided: TypeAlias = tuple[list[int | None], Pace]
+"""A verdict for each item of a list."""
+COMMIT = LeaderMethod[list[msgspec.Raw], Decided]("commit")
+"""Transactions, each of guards and changes. They are decided in order, and each by itself."""
 LEADS = LeaderMethod[Lead | None, Lead]("leads")
 VOTING = LeaderMethod[None, Voting]("voting")
 
 LETTER = "letter"
 """From one member to another. It has no answer."""
+HEARS = "hears"
+"""The answer is the id of the leader that a member has just heard, or empty."""
 LEADER = Method[None, Node | None]("journal", "leader")
 STATUS = Method[None, Status]("journal", "status")
 ALLOW = Method[Order, None]("journal", "allow")

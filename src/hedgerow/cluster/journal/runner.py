@@ -8,12 +8,11 @@ from collections.abc import Callable, Iterable
 from functools import wraps
 from typing import NoReturn, ParamSpec
 
-from msgspec import msgpack
-
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.journal import rereading
-from hedgerow.cluster.journal.addresses import Addresses, Sender
+from hedgerow.cluster.journal import rereading, wire
+from hedgerow.cluster.journal.addresses import Addresses
+from hedgerow.cluster.journal.beat import Beat
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.leadership import Leadership
 from hedgerow.cluster.journal.consensus.member import Member
@@ -26,7 +25,7 @@ from hedgerow.cluster.journal.hindsight import Hindsight
 from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.membership import Membership
 from hedgerow.cluster.journal.protocol import LETTER, STATUS, State, Status, folder_of
-from hedgerow.cluster.journal.starvation import LEAST_SHARE, should_resign
+from hedgerow.cluster.journal.starvation import LEAST_SHARE, calm_seconds, should_resign
 from hedgerow.cluster.journal.transfers import Transfers
 from hedgerow.cluster.journal.witness_file import WitnessFile
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
@@ -38,10 +37,8 @@ from hedgerow.util.tasks import spawn
 KEPT_BYTES = 32 << 20
 """Of committed batches, in memory. A member that is further behind gets a snapshot."""
 _SECOND_TICKS = 10
-_CALM_SECONDS = 5.0
-"""A leader does not resign for starvation sooner than this after an election."""
-
-_LETTER = msgpack.Decoder(tuple[Sender, Message])
+_GREETED = 4
+"""How many of the other followers a follower calls each second."""
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +89,11 @@ class Runner:
         self._seconds_waited = 0
         self._holds = Holds()
         self._elected = self._loop.time()
+        self.beat, self.member.rests = Beat(), self._rest
+        self._encoded: tuple[Message | None, bytes] = None, b""
+        """The last letter. Most followers get the same."""
+        self._greeted: dict[str, float] = {}
+        """When each other member was last called."""
         peers.on_suspicion.append(self._suspect)
 
     async def run(self) -> None:
@@ -107,7 +109,7 @@ class Runner:
             self._loop.call_soon(self._turn)
 
     def on_letter(self, body: bytes) -> None:
-        sender, message = _LETTER.decode(body)
+        sender, message = wire.decode(body)
         is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
         if is_intact and self._addresses.meet(sender):
             self._receive(sender.id, message)
@@ -198,11 +200,22 @@ class Runner:
             self._elected = self._loop.time()
             self.serving.clear()
 
+    def _rest(self, waiting: int) -> bool:
+        if seconds := self.beat.rest_seconds(waiting, len(self.member.replica.voters) - 1):
+            self._loop.call_later(seconds, self._end_rest)
+        return bool(seconds)
+
+    def _end_rest(self) -> None:
+        self.member.is_resting = False
+        self.wake()
+
     def _send(self, id: str, message: Message) -> None:
         if not (node := self._addresses.get(id)):
             return
         if not isinstance(message, Snapshot):
-            self._peers.tell(node, "journal", LETTER, msgpack.encode((self._addresses.mine, message)))
+            if message is not self._encoded[0]:
+                self._encoded = message, wire.encode(self._addresses.mine, message)
+            self._peers.tell(node, "journal", LETTER, self._encoded[1])
         elif node not in self.transfers.receivers:
             assert message.position == self.member.applied
             self.transfers.send(node, message, self.member.table)
@@ -247,15 +260,28 @@ class Runner:
                     spawn(look(leadership, node, ticks))
 
     def _every_second(self) -> None:
-        # Letters get no answers, so they would neither keep a connection ready nor show that it is dead.
         replica = self.member.replica
-        spawn(ALIVE.each(self._peers, self._answering({*replica.voters, *replica.goal.wanted}), None))
+        self._greet()
         if self.member.is_serving and len(replica.voters) > 1 and not self.is_fit():
             replica.resign()
         reason = self._waiting_for()
         self._seconds_waited = self._seconds_waited + 1 if reason else 0
         if self._seconds_waited % 60 == 3:
             logger.warning("waiting for %s", reason)
+
+    def _greet(self) -> None:
+        """Letters get no answers, so they would neither keep a connection ready nor show that it is dead.
+
+        Those between followers are needed only for an election, so they take turns.
+        """
+        replica, now = self.member.replica, self._loop.time()
+        nodes = self._answering({*replica.voters, *replica.goal.wanted})
+        greeted = {node.id: self._greeted.get(node.id, 0) for node in nodes}
+        if self._state() == "following":
+            due = {replica.leader, *sorted(greeted, key=greeted.__getitem__)[:_GREETED]}
+            nodes = [node for node in nodes if node.id in due or not greeted[node.id]]
+        self._greeted = greeted | {node.id: now for node in nodes}
+        spawn(ALIVE.each(self._peers, nodes, None))
 
     def _answering(self, ids: Iterable[str]) -> list[Node]:
         others = (self._addresses.get(id) for id in ids if id != self._me.id)
@@ -266,7 +292,7 @@ class Runner:
             await self.serving.wait()
             await asyncio.sleep(2 * TICK_SECONDS)
             share = self._holds.starvation.share
-            if share > LEAST_SHARE and self._loop.time() - self._elected > _CALM_SECONDS:
+            if share > LEAST_SHARE and self._loop.time() - self._elected > calm_seconds(share):
                 voters = self.member.replica.voters
                 others = await STATUS.each(self._peers, self._answering(voters), None)
                 if should_resign(share, others.values(), majority(voters)) and self.member.is_serving:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from functools import lru_cache, partial
+from typing import TypeAlias
 
 import msgspec
 
@@ -9,7 +10,7 @@ from hedgerow.cluster.calls.serving import Prompt, Reply
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
-from hedgerow.cluster.journal.service import answer
+from hedgerow.cluster.journal.service import answer_list
 from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence
 from hedgerow.engine.incarnation import Incarnation, Replaced
@@ -25,6 +26,8 @@ class _Part(msgspec.Struct, array_like=True):
 
 
 _PART = msgspec.msgpack.Decoder(_Part)
+_Append: TypeAlias = tuple[msgspec.Raw, list[int | None], int]
+"""A segment, its call's numbers, and its place among those."""
 
 
 class SegmentService:
@@ -36,8 +39,9 @@ class SegmentService:
     def __init__(self, runner: Runner) -> None:
         self._runner = runner
         self._member = runner.member
-        self._gathered: dict[tuple[bytes, Fence], list[tuple[msgspec.Raw, Reply]]] = {}
+        self._gathered: dict[tuple[bytes, Fence], list[_Append]] = {}
         """By the store's record and the fence that guard them."""
+        self._calls: list[tuple[Reply, list[int | None]]] = []
 
     def prompts(self) -> Mapping[str, Prompt]:
         return punctual({APPEND.name: self._append, ENTRIES.name: self._entries})
@@ -45,32 +49,38 @@ class SegmentService:
     def _append(self, body: bytes, reply: Reply) -> None:
         if not self._member.is_serving:
             return reply(NOT_LEADING)
-        incarnation, fence, segment = APPEND.request_in(body)
+        incarnation, appends = APPEND.request_in(body)
         record = self._member.decided(records.STORE)
         if not record or _name_in(record) != incarnation:
             return reply(Replaced())
-        if not self._gathered:
+        if not self._calls:
             self._member.before_batch(self._number_all)
             self._runner.wake()
-        self._gathered.setdefault((record, fence), []).append((segment, reply))
+        numbers: list[int | None] = [None] * len(appends)
+        self._calls.append((reply, numbers))
+        for at, (fence, segment) in enumerate(appends):
+            self._gathered.setdefault((record, fence), []).append((segment, numbers, at))
 
     def _number_all(self) -> None:
-        gathered, self._gathered = self._gathered, {}
+        gathered, calls, self._gathered, self._calls = self._gathered, self._calls, {}, []
         for (record, fence), waiting in gathered.items():
             start = size_bytes = 0
-            for stop, (segment, _) in enumerate(waiting, 1):
+            for stop, (segment, _, _) in enumerate(waiting, 1):
                 size_bytes += len(segment)
                 if stop in (len(waiting), start + BLOCK) or size_bytes >= PART_BYTES:
                     self._number(record, fence, waiting[start:stop])
                     start, size_bytes = stop, 0
+        for reply, numbers in calls:
+            self._member.tell(partial(answer_list, self._runner, reply), numbers, len(numbers))
 
-    def _number(self, record: bytes, fence: Fence, part: list[tuple[msgspec.Raw, Reply]]) -> None:
+    def _number(self, record: bytes, fence: Fence, part: list[_Append]) -> None:
         end = self._member.decided(records.LOG_END)
         first = decode(end, type=int) + 1 if end else 1
         last = first + len(part) - 1
-        segments, replies = zip(*part, strict=True)
-        changes = {records.LOG_END: encode(last), log_key(last): encode((first, segments))}
-        self._member.commit({records.STORE: record, **fence.guard()}, changes, partial(_tell, first, replies))
+        changes = {records.LOG_END: encode(last), log_key(last): encode((first, [it[0] for it in part]))}
+        if self._member.decide({records.STORE: record, **fence.guard()}, changes):
+            for number, (_, numbers, at) in enumerate(part, first):
+                numbers[at] = number
 
     def _entries(self, body: bytes, reply: Reply) -> None:
         """What a voter has seen committed is true of some moment, and entries never change but to be collected."""
@@ -91,8 +101,3 @@ class SegmentService:
 @lru_cache(1)
 def _name_in(record: bytes) -> str:
     return decode(record, type=Incarnation).name
-
-
-def _tell(first: int, replies: tuple[Reply, ...], verdict: object) -> None:
-    for number, reply in enumerate(replies, first):
-        answer(reply, number if isinstance(verdict, int) else verdict)

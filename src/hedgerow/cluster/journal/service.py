@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import starmap
 
 from msgspec import msgpack
 
@@ -19,7 +20,7 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
-from hedgerow.storage.refs import REIGN
+from hedgerow.storage.refs import REIGN, Guard
 from hedgerow.util.tasks import spawn
 
 _LOST = "the leader of the refs has lost its majority"
@@ -30,6 +31,7 @@ _ARRAY_32 = b"\xdd"
 """How an array starts in MessagePack, before its length."""
 
 _encode = msgpack.encode
+_TRANSACTIONS = msgpack.Decoder(list[tuple[dict[str, Guard], dict[str, bytes | None]]])
 _REF = msgpack.Decoder(records.Ref)
 
 
@@ -53,7 +55,7 @@ class Service:
         return {protocol.LETTER: self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return vigil.punctual(
+        return {protocol.HEARS: self._hears} | vigil.punctual(
             {
                 GET.name: self._get,
                 SCAN.name: self._scan,
@@ -64,6 +66,9 @@ class Service:
 
     async def _leader(self, _: None) -> Node | None:
         return self._runner.leader()
+
+    def _hears(self, _: bytes, reply: Reply) -> None:
+        reply((self._member.replica.heard_leader() or "").encode())
 
     def _voting(self, _: bytes, reply: Reply) -> None:
         self._read(lambda _: self._runner.membership.voting(), reply)
@@ -101,7 +106,8 @@ class Service:
     def _commit(self, body: bytes, reply: Reply) -> None:
         if not self._member.is_serving:
             return reply(NOT_LEADING)
-        self._member.commit(*COMMIT.request_in(body), partial(answer, reply))
+        verdicts = list(starmap(self._member.decide, _TRANSACTIONS.decode(body)))
+        self._member.tell(partial(answer_list, self._runner, reply), verdicts, len(verdicts))
         self._runner.wake()
 
     async def _leads(self, body: bytes) -> bytes:
@@ -131,6 +137,10 @@ async def _answer_in_pages(reply: Reply, view: object) -> None:
         if not len(pages) % _PAGES_A_TURN:
             await asyncio.sleep(0)
     reply([_ARRAY_32 + len(pages).to_bytes(4), *pages])
+
+
+def answer_list(runner: Runner, reply: Reply, verdicts: object) -> None:
+    answer(reply, verdicts if verdicts is FAILED else (verdicts, runner.beat.pace()))
 
 
 def answer(reply: Reply, result: object) -> None:

@@ -12,6 +12,9 @@ from hedgerow.cluster.journal.protocol import Status
 
 LEAST_SHARE = 0.2
 """A member that loses less is not starved."""
+_GRAVE_SHARE = 0.5
+_CALM_SECONDS = {_GRAVE_SHARE: 1.0, 0.33: 5.0, 0.0: 60.0}
+"""By the least share that a leader loses."""
 _MEMORY_SECONDS = 1.5
 _LONGEST_LOSS_SECONDS = 0.1
 """One stall counts for no more, since it is over by the time that it is seen."""
@@ -38,7 +41,16 @@ class Starvation:
             self._stolen = (self._times.steal - before.steal) / max(sum(self._times) - sum(before), 1)
 
 
+def calm_seconds(share: float) -> float:
+    """How long after an election a leader stays all the same. Busy virtual machines often lose a fifth."""
+    return next(seconds for least, seconds in _CALM_SECONDS.items() if share >= least)
+
+
 def should_resign(own_share: float, others: Collection[Status], majority: int) -> bool:
-    """Whether the others can elect a leader among themselves, and one of them loses under half as much."""
+    """Whether the others can elect a leader among themselves, and one of them loses far less.
+
+    The lead brings work with it. Where all are short of time, that alone makes a leader lose twice what others do.
+    """
     shares = [status.starved_share for status in others if status.state == "following"]
-    return own_share > LEAST_SHARE and len(shares) >= majority and min(shares) < own_share / 2
+    most = own_share / (2 if own_share >= _GRAVE_SHARE else 4)
+    return own_share > LEAST_SHARE and len(shares) >= majority and min(shares) < most

@@ -52,7 +52,7 @@ class Transfers:
         calls: deque[asyncio.Task[None]] = deque()
         try:
             for page in view:
-                calls.append(spawn(_PAGE.call(self._peers, node, (name, dict(page)))))
+                calls.append(spawn(_PAGE.call(self._peers, node, (name, page))))
                 if len(calls) >= _PAGES_AT_ONCE:
                     await calls.popleft()
             await asyncio.gather(*calls)
@@ -69,7 +69,7 @@ class Transfers:
         if name != self._name:
             self._name, self._rows, self._table = name, {}, KeyMap({})
         self._rows.update(page)
-        self._table.add(page)
+        self._table.update(page)
 
     async def _on_snapshot(self, request: tuple[bytes, int, str, Snapshot]) -> None:
         name, count, sender, snapshot = request

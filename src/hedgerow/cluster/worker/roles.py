@@ -95,6 +95,7 @@ async def run_front(
     engine.answers.board = ClusterBoard(peers)
     engine.commits.packs.move_seconds = MOVE_SECONDS
     engine.recall.seconds = RECALL_SECONDS
+    refs.calls_in_rounds = True
     front.start(engine)
 
 
@@ -138,7 +139,7 @@ async def run_home(
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop)
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
-    queues.open(BoundRefs(refs, identity.record), objects)
+    queues.open(BoundRefs(refs, identity.record), objects, refs.rounds)
     dead_seconds = 60 * cluster.dead_after_minutes
     steward = Steward(
         peers.live,

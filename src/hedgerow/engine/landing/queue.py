@@ -42,11 +42,15 @@ class _Waiting:
 @dataclass
 class _Queue:
     reservations: Reservations
-    changed: asyncio.Event
+    wake: Callable[[], None]
     waiting: deque[_Waiting] = field(default_factory=deque)
     flights: list[Flight] = field(default_factory=list)
     rival_at: float = -math.inf
     """When another process was last seen to have moved the branch."""
+    is_awake: bool = False
+    awaits_round: bool = False
+    is_due: bool = False
+    """Whether any that wait have had their round."""
 
     def serves(self, op_id: str) -> bool:
         return op_id in self.reservations or any(each.proposal.op_id == op_id for each in self.waiting)
@@ -58,7 +62,7 @@ class _Queue:
         tail = 0
         while self.waiting and len(batch) < MAX_BATCH and tail < _MAX_BATCH_TAIL:
             proposal = self.waiting[0].proposal
-            if self.reservations.holds_back(proposal, self.waiting[0].grants):
+            if self.reservations and self.reservations.holds_back(proposal, self.waiting[0].grants):
                 held.append(self.waiting.popleft())
                 continue
             tail += _MAX_BATCH_TAIL if proposal.plan.change.prepared else proposal.plan.change.tail_size()
@@ -82,6 +86,8 @@ class Queues:
     def __init__(self, refs: Refs, commits: Commits, recall: Recall, errands: Errands) -> None:
         self.most_flights = 1
         """How many of a branch's batches may be on their way at once. More pay only if swaps arrive in order."""
+        self.when_due: Callable[[Callable[[], object]], object] | None = None
+        """If set, proposals gather until it calls back, unless rivals are taking turns. Each pack costs its readers."""
         self._refs = refs
         self._errands = errands
         self._swaps = Swaps(refs, commits, recall, errands)
@@ -99,27 +105,39 @@ class Queues:
     def submit(self, proposal: Proposal, answer: Answer) -> None:
         """`land`, for a caller who would otherwise need a task."""
         if (queue := self._queues.get(proposal.name)) is None:
-            changed = asyncio.Event()
-            queue = self._queues[proposal.name] = _Queue(Reservations(self._refs, changed), changed)
-            spawn(self._run(proposal.name, queue))
+            wake = partial(self._wake, proposal.name)
+            queue = self._queues[proposal.name] = _Queue(Reservations(self._refs, wake), wake)
         if len(queue.waiting) >= MAX_WAITING:
             return answer(Unavailable(f"the queue of {proposal.name!r} is full"))
         queue.waiting.append(_Waiting(proposal, answer, queue.reservations.grants, time.monotonic()))
-        queue.changed.set()
+        if not self.when_due or proposal.reserve_seconds:
+            self._end_round(queue)
+        elif not queue.awaits_round:
+            queue.awaits_round = True
+            self.when_due(partial(self._end_round, queue))
 
-    async def _run(self, name: str, queue: _Queue) -> None:
-        flights = queue.flights
-        while queue.waiting or queue.reservations or flights:
-            has_room = len(flights) < self.most_flights and all(flight.moved for flight in flights)
-            if has_room and (taken := queue.take_batch()):
-                ahead = flights[-1] if flights else None
-                came = {id(each.proposal): each.came for each in taken}
-                flights.append(flight := Flight(queue.changed.set, queue.serves, came))
-                spawn(self._answer(queue, taken, flight, ahead))
-            else:
-                queue.changed.clear()
-                await queue.changed.wait()
-        del self._queues[name]
+    def _end_round(self, queue: _Queue) -> None:
+        queue.awaits_round, queue.is_due = False, bool(queue.waiting)
+        queue.wake()
+
+    def _wake(self, name: str) -> None:
+        """A batch is taken once all the proposals of this turn of the loop have come."""
+        # With nobody waiting the queue could only end, and its last flight wakes it for that.
+        if (queue := self._queues.get(name)) and not queue.is_awake and (queue.waiting or not queue.flights):
+            queue.is_awake = True
+            asyncio.get_running_loop().call_soon(self._launch, name, queue)
+
+    def _launch(self, name: str, queue: _Queue) -> None:
+        queue.is_awake, flights = False, queue.flights
+        has_room = len(flights) < self.most_flights and all(flight.moved for flight in flights)
+        if has_room and queue.is_due and (taken := queue.take_batch()):
+            queue.is_due = bool(queue.waiting)
+            ahead = flights[-1] if flights else None
+            came = {id(each.proposal): each.came for each in taken}
+            flights.append(flight := Flight(queue.wake, queue.serves, came))
+            spawn(self._answer(queue, taken, flight, ahead))
+        elif not (queue.waiting or queue.reservations or flights):
+            del self._queues[name]
 
     async def _answer(
         self, queue: _Queue, taken: list[_Waiting], flight: Flight, ahead: Flight | None
@@ -133,7 +151,7 @@ class Queues:
         finally:
             queue.flights.remove(flight)
             queue.rival_at = time.monotonic() if flight.met_rival else queue.rival_at
-            queue.changed.set()
+            queue.wake()
         for proposal in batch.proposals if batch else ():
             queue.reservations.release(proposal.op_id)
         for waiting in taken:

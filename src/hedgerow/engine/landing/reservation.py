@@ -5,7 +5,7 @@ would have all of them plan again for each that lands. Nothing here affects what
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain
 
@@ -52,8 +52,8 @@ class _Reservation:
 
 
 class Reservations:
-    def __init__(self, refs: Refs, changed: asyncio.Event) -> None:
-        """`changed` is set when one ends."""
+    def __init__(self, refs: Refs, changed: Callable[[], None]) -> None:
+        """`changed` is called when one ends."""
         self._refs = refs
         self._changed = changed
         self._granted: dict[str, _Reservation] = {}
@@ -94,7 +94,7 @@ class Reservations:
 
     def release(self, op_id: str) -> None:
         if self._granted.pop(op_id, None) or self._waiting.pop(op_id, None):
-            self._changed.set()
+            self._changed()
             waiting, self._waiting = self._waiting, {}
             for reservation in waiting.values():
                 if any(map(reservation.opposes, self._all())):

@@ -32,7 +32,7 @@ from hedgerow.cluster.journal.consensus.chain import (
 )
 from hedgerow.cluster.journal.consensus.election import are_foreign
 from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
-from hedgerow.cluster.journal.consensus.key_map import Rows, pieces
+from hedgerow.cluster.journal.consensus.key_map import KeyMap, Rows
 from hedgerow.cluster.journal.consensus.member import Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
 from hedgerow.errors import Unavailable
@@ -89,7 +89,7 @@ class Image(NamedTuple):
     @classmethod
     def of(cls, rows: Rows, voters: Voters = (), ancestry: Ancestry = NO_ANCESTRY) -> "Image":
         """In pieces, each of which is quick to encode and to decode."""
-        encoded = (_encode(it) for page in pages(rows) for it in pieces(page))
+        encoded = (_encode(it) for page in pages(rows) for it in KeyMap(page).view())
         return cls(store_id(rows), len(rows), encoded, voters, ancestry)
 
 

@@ -1,17 +1,19 @@
 """The map of the refs in memory, and the transactions that a leader has decided on top of it."""
 
-from bisect import bisect, bisect_left
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import accumulate, chain
+from bisect import bisect
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
 from math import inf
-from operator import itemgetter
 from typing import TypeAlias
-from weakref import WeakSet
 
 import msgspec
 
+from hedgerow.cluster.journal.consensus import _pages
 from hedgerow.cluster.journal.consensus.chain import Batch
-from hedgerow.storage.refs import REIGN, Guard, up_to_bytes
+from hedgerow.storage.refs import REIGN, Guard
 
 Row: TypeAlias = tuple[bytes, int]
 """A value and its revision: an `Entry`, as a plain tuple that Python's collector of cycles can leave alone."""
@@ -23,20 +25,6 @@ PAGE_ROWS = 512
 PIECE_BYTES = 1 << 20
 """Rows are encoded and sent in pieces that end once their values reach this."""
 
-_encode = msgspec.msgpack.encode
-_decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
-
-
-def size_of(rows: Rows) -> int:
-    return sum(map(len, map(itemgetter(0), rows.values())))
-
-
-def pieces(rows: Rows) -> list[Rows]:
-    if size_of(rows) <= PIECE_BYTES:
-        return [rows]
-    items = iter(rows.items())
-    return list(iter(lambda: dict(up_to_bytes(items, PIECE_BYTES)), {}))
-
 
 class KeyMap:
     """The committed map, in pages that each hold a range of the keys.
@@ -45,108 +33,66 @@ class KeyMap:
     """
 
     def __init__(self, rows: Rows) -> None:
-        keys, step = sorted(rows), PAGE_ROWS // 2
-        self._pages = [
-            {key: rows[key] for key in keys[at : at + step]} for at in range(0, len(keys) or 1, step)
-        ]
-        self._bounds = keys[step::step]
+        self._pages: list[_pages.Page] = [_pages.Page()]
+        self._bounds: list[bytes] = []
         """Where each page but the first begins."""
-        self._views: WeakSet[View] = WeakSet()
+        self.get: Callable[[str], Row | None] = partial(_pages.get, self._pages, self._bounds)
+        self.update(rows)
+
+    def update(self, rows: Rows) -> None:
+        _pages.fill(self._pages, self._bounds, PAGE_ROWS, rows)
 
     def __len__(self) -> int:
         return sum(map(len, self._pages))
 
     def apply(self, batch: Batch) -> None:
         if batch.body:
-            self.apply_all(_decode(batch.body), batch.after.revision)
-
-    def apply_all(self, transactions: Iterable[Changes], revision: int) -> None:
-        """Apply transactions whose revisions follow `revision`."""
-        pages, bounds = self._pages, self._bounds
-        views = list(self._views) if self._views else ()
-        for changes in transactions:
-            revision += 1
-            for key, value in changes.items():
-                page = pages[at := bisect(bounds, key)]
-                for view in views:
-                    view.save(page)
-                if value is not None:
-                    page[key] = value, revision
-                    if len(page) > PAGE_ROWS:
-                        self._split(at)
-                elif page.pop(key, None) and not page and bounds:
-                    del pages[at], bounds[max(at - 1, 0)]
-
-    def add(self, rows: Rows) -> None:
-        """For a map that is still being filled, and has no views."""
-        for key, row in rows.items():
-            (page := self._pages[at := bisect(self._bounds, key)])[key] = row
-            if len(page) > PAGE_ROWS:
-                self._split(at)
-
-    def get(self, key: str) -> Row | None:
-        return self._pages[bisect(self._bounds, key)].get(key)
+            _pages.apply(self._pages, self._bounds, PAGE_ROWS, batch.body, batch.after.revision)
 
     def rows(self) -> Rows:
         """A copy of them all."""
-        return dict(chain.from_iterable(map(dict.items, self._pages)))
+        return dict(chain.from_iterable(map(dict.items, self.view())))
 
     def scan(self, start: str, end: str, limit: int, most_bytes: float = inf) -> list[tuple[str, Row]]:
-        found: list[tuple[str, Row]] = []
-        for page in self._between(start, end):
-            if len(found) >= limit:
-                break
-            keys = sorted(page)
-            wanted = keys[bisect_left(keys, start) : bisect_left(keys, end)][: limit - len(found)]
-            found += [(key, page[key]) for key in wanted]
-        return up_to_bytes(found, most_bytes)
+        return list(chain.from_iterable(map(dict.items, self.view(start, end, limit, most_bytes))))
 
     def view(
         self, start: str = "", end: str | None = None, limit: float = inf, most_bytes: float = inf
     ) -> "View":
-        """Of a range, as far as the page in which it has `limit` rows, or the row at which it has `most_bytes`."""
-        pages = self._between(start, end)
-        for edge in {0, len(pages) - 1} if pages else ():
-            pages[edge] = {
-                k: row for k, row in pages[edge].items() if start <= k and (end is None or k < end)
-            }
-        last = bisect_left(list(accumulate(map(len, pages))), limit)
-        del pages[last + 1 :]
-        for at, page in enumerate(pages if most_bytes < inf else ()):
-            if (size := size_of(page)) >= most_bytes:
-                pages[at:] = [dict(up_to_bytes(sorted(page.items()), most_bytes))]
-                break
-            most_bytes -= size
-        self._views.add(view := View(pages))
-        return view
-
-    def _between(self, start: str, end: str | None) -> list[Rows]:
-        stop = None if end is None else bisect(self._bounds, end) + 1
-        return self._pages[bisect(self._bounds, start) : stop]
-
-    def _split(self, at: int) -> None:
-        page = self._pages[at]
-        upper = sorted(page)[len(page) // 2 :]
-        self._pages.insert(at + 1, {key: page.pop(key) for key in upper})
-        self._bounds.insert(at, upper[0])
+        """Of a range, as far as `limit` rows, or the row at which it has `most_bytes`."""
+        at = bisect(self._bounds, start.encode())
+        last = len(self._bounds) if end is None else bisect(self._bounds, end.encode())
+        pages, count = deque([self._pages[at]]), 0
+        while at < last and count < limit:
+            pages.append(self._pages[at := at + 1])
+            count += len(pages[-1])
+        return View(pages, start, end, limit, most_bytes)
 
 
+@dataclass
 class View:
-    """Pages of the map as they are now, to be read once, in no order, while the map goes on changing."""
+    """Rows as they are now, to be read once, in pieces and in order, while the map goes on changing."""
 
-    def __init__(self, pages: list[Rows]) -> None:
-        self._unread = {id(page): page for page in pages}
-
-    def save(self, page: Rows) -> None:
-        """Keep a copy of a page that is about to change, unless it has been read."""
-        if self._unread.pop(id(page), None) is not None:
-            copy = page.copy()
-            self._unread[id(copy)] = copy
+    pages: deque[_pages.Page]
+    start: str
+    end: str | None
+    limit: float
+    most_bytes: float
 
     def __iter__(self) -> Iterator[Rows]:
-        """Each must be used before the map next changes."""
-        while self._unread:
-            yield from pieces(self._unread.popitem()[1])
+        while self.pages:
+            piece, size = self.pages[0].rows(
+                self.start, self.end, self.limit, min(self.most_bytes, PIECE_BYTES)
+            )
+            self.limit, self.most_bytes = self.limit - len(piece), self.most_bytes - size
+            if piece and self.most_bytes <= 0:
+                self.pages.clear()
+            elif size < PIECE_BYTES:
+                self.pages.popleft()
+            else:
+                self.start = next(reversed(piece)) + "\0"
+            if piece:
+                yield piece
 
 
 class Uncommitted:
@@ -179,15 +125,13 @@ class Uncommitted:
         row = self._rows.get(key) or self._table.get(key)
         return row[0] if row else None
 
-    def seal(self) -> tuple[list[Changes], bytes]:
-        """The transactions since the last call, and the body of their batch."""
+    def seal(self) -> bytes:
+        """The body of a batch, of the transactions since the last call."""
         sealed, self.unsealed = self.unsealed, []
-        return sealed, _encode(sealed)
+        return msgspec.msgpack.encode(sealed)
 
-    def settle(self, transactions: list[Changes], batch: Batch) -> None:
-        """Move the transactions of a committed batch into the table."""
-        self._table.apply_all(transactions, batch.after.revision)
-        last = batch.end.revision
+    def settle(self, last: int) -> None:
+        """Forget what the table has, now that it is at this revision."""
         if last == self.revision:
             self._rows.clear()
         else:

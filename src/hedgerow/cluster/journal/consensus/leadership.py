@@ -174,36 +174,34 @@ class Leadership:
             progress.stranded = missed
 
     def letters(self, round_: int) -> list[Letter]:
-        """At most one `Append` for each member."""
-        chain = self._chain
+        """At most one `Append` for each member. Those that are equally far get the same object."""
+        chain, tail = self._chain, self._chain.tail
         letters: list[Letter] = []
-        is_deaf = self.silence() >= _DEAF_TICKS
+        appends: dict[tuple[Position, Position, bool], Append] = {}
         for name, progress in (self._others | self._learners).items():
             if missed := progress.stranded:
                 progress.stranded = None
                 letters.append((name, self._snapshot(missed)))
+            if not progress.is_due and progress.sent is tail and progress.round_sent >= round_:
+                continue
             # One that is catching up cannot wait a tick for each message.
             if not (progress.is_due or name in self._prompt or self._is_far_behind(progress)):
                 continue
             after = progress.sent if progress.sent in chain else chain.committed
             # One that alone had the batch which removes it could neither lead nor vote for another.
             end = chain.tail if name in self._others else chain.committed
-            batches = chain.between(after, end, _APPEND_BYTES) if self._has_room(progress) else []
-            if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
-                append = Append(
-                    self.term,
-                    after,
-                    tuple(batches),
-                    chain.committed,
-                    round_,
-                    self._seats,
-                    is_deaf,
-                    self._line,
+            has_room = self._has_room(progress)
+            if not (append := appends.get((after, end, has_room))):
+                batches = tuple(chain.between(after, end, _APPEND_BYTES) if has_room else ())
+                is_deaf = self.silence() >= _DEAF_TICKS
+                append = appends[after, end, has_room] = Append(
+                    self.term, after, batches, chain.committed, round_, self._seats, is_deaf, self._line
                 )
+            if append.batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
                 letters.append((name, append))
                 progress.is_due, progress.round_sent = False, round_
-                if batches:
-                    progress.sent = batches[-1].end
+                if append.batches:
+                    progress.sent = append.batches[-1].end
         return letters
 
     def _heard(self, name: str) -> _Progress | None:

@@ -43,8 +43,8 @@ class _Flight:
     position: Position
     round: int
     since: int
-    transactions: list[Changes]
-    verdicts: list[tuple[Answer, int | None]]
+    verdicts: list[tuple[Answer, object]]
+    calls: int
 
 
 @dataclass(slots=True)
@@ -63,7 +63,13 @@ class Member:
         self.table = KeyMap(saved.rows)
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None
-        self._verdicts: list[tuple[Answer, int | None]] = []
+        self.rests: Callable[[int], bool] = lambda _: False
+        """Called as a batch or a round of reads leaves, with how many calls wait. It gives `is_resting`."""
+        self.is_resting = False
+        """Calls gather until whoever runs the member clears this."""
+        self._verdicts: list[tuple[Answer, object]] = []
+        self._calls = 0
+        """Those that `_verdicts` answer."""
         self._deferred: list[Callable[[], None]] = []
         self._flights: deque[_Flight] = deque()
         self._new_reads = _Reads()
@@ -79,8 +85,17 @@ class Member:
 
     def commit(self, guards: Mapping[str, Guard], changes: Changes, answer: Answer) -> None:
         """Decide now, and answer with the revision or None once the decision cannot be undone."""
+        self.tell(answer, self.decide(guards, changes))
+
+    def decide(self, guards: Mapping[str, Guard], changes: Changes) -> int | None:
+        """The revision or None, which only `tell` may pass on."""
         assert self._uncommitted
-        self._verdicts.append((answer, self._uncommitted.decide(guards, changes)))
+        return self._uncommitted.decide(guards, changes)
+
+    def tell(self, answer: Answer, verdict: object, calls: int = 1) -> None:
+        """Answer once nothing that has been decided so far can be undone."""
+        self._verdicts.append((answer, verdict))
+        self._calls += calls
 
     def decided(self, key: str) -> bytes | None:
         """The value that the next transaction would find. It may never be committed, but then neither is that."""
@@ -144,21 +159,21 @@ class Member:
             self._uncommitted = Uncommitted(self.table, self.applied.revision, self.replica.reign)
         if self._uncommitted:
             self._answer()
-            self._launch(self._uncommitted)
-            self._answer()
+            if not self.is_resting and self._launch(self._uncommitted):
+                waiting = sum(it.calls for it in self._flights) + sum(len(it.waiting) for it in self._reads)
+                self.is_resting = self.rests(waiting)
+                self._answer()
         return self.replica.flush()
 
     def _apply(self) -> None:
         chain = self.replica.chain
         if self.applied == chain.committed:
             return
-        own = {flight.position: flight.transactions for flight in self._flights if flight.transactions}
         for batch in chain.between(self.applied, chain.committed):
-            if self._uncommitted and (transactions := own.get(batch.end)):
-                self._uncommitted.settle(transactions, batch)
-            else:
-                self.table.apply(batch)
+            self.table.apply(batch)
         self.applied = chain.committed
+        if self._uncommitted:
+            self._uncommitted.settle(self.applied.revision)
         if not self.replica.standing.store:
             self._learn_store()
 
@@ -169,7 +184,8 @@ class Member:
     def _learn_store(self) -> None:
         self.replica.learn_store(store_id(self.table))
 
-    def _launch(self, uncommitted: Uncommitted) -> None:
+    def _launch(self, uncommitted: Uncommitted) -> bool:
+        """Whether anything left."""
         replica, round_ = self.replica, 0
         if self._new_reads.waiting and len(self._reads) < MAX_BATCHES_IN_FLIGHT:
             reads, self._new_reads = self._new_reads, _Reads()
@@ -182,17 +198,14 @@ class Member:
             and len(self._flights) < MAX_BATCHES_IN_FLIGHT
         ):
             self._decide_deferred()
-            verdicts, self._verdicts = self._verdicts, []
             if uncommitted.unsealed:
-                transactions, body = uncommitted.seal()
-                flight = _Flight(
-                    replica.propose(uncommitted.revision, body), 0, self._ticks, transactions, verdicts
-                )
+                position, needed = replica.propose(uncommitted.revision, uncommitted.seal()), 0
             else:  # A failed guard is a read, of what may not be committed yet.
-                flight = _Flight(
-                    replica.chain.tail, round_ or replica.begin_round(), self._ticks, [], verdicts
-                )
-            self._flights.append(flight)
+                position, needed = replica.chain.tail, round_ or replica.begin_round()
+            self._flights.append(_Flight(position, needed, self._ticks, self._verdicts, self._calls))
+            self._verdicts, self._calls = [], 0
+            return True
+        return bool(round_)
 
     def _answer(self) -> None:
         flights, reads = self._flights, self._reads
@@ -200,8 +213,8 @@ class Member:
             return
         confirmed = self.replica.confirmed()
         while flights and flights[0].position <= self.applied and flights[0].round <= confirmed:
-            for answer, revision in flights.popleft().verdicts:
-                answer(revision)
+            for answer, verdict in flights.popleft().verdicts:
+                answer(verdict)
         while reads and reads[0].round <= confirmed:
             for answer, look in reads.popleft().waiting:
                 answer(look(self.table))
@@ -223,6 +236,7 @@ class Member:
             for answer, _ in verdicts:
                 answer(FAILED)
             verdicts.clear()
+        self._calls = 0
         for reads in (*self._reads, self._new_reads):
             for answer, _ in reads.waiting:
                 answer(FAILED)

@@ -110,6 +110,7 @@ ELECTION_TIMEOUT_TICKS = 5
 """A member that has heard no leader for this long tries to lead."""
 UNFIT_TICKS = 10
 """The handicap of a member that should lead only if no other can."""
+_HEARD_TICKS = 2
 _FREE_TICKS = 4
 _RESIGN_TICKS = 10
 _HAND_OVER_TICKS = 50
@@ -191,6 +192,10 @@ class Replica:
     def is_voter(self) -> bool:
         """Whether it is in its seat, so that it counts wherever it is one of the voters."""
         return self._seat == self.known_seat(self.me)
+
+    def heard_leader(self) -> str | None:
+        """The one that it follows, unless that has begun to fall silent."""
+        return self.leader if self._silence <= _HEARD_TICKS and self.leader != self.me else None
 
     def known_seat(self, name: str) -> Seat:
         return self.standing.seats.get(name, NO_SEAT)
@@ -340,9 +345,11 @@ class Replica:
             self._add(batch)
         end = append.batches[-1].end if append.batches else append.after
         chain.commit(min(append.committed, end))
+        is_new = end > self._matched
         self._match(end, self.known_seat(self.me).life == self._life and end.term == append.term)
-        if append.round > self._round or not append.batches:
-            self._round = max(self._round, append.round)
+        is_asked, self._round = append.round > self._round, max(self._round, append.round)
+        # New batches are acknowledged once they are synced, and that does for the round too.
+        if not append.batches or (is_asked and not is_new):
             self._acknowledge(sender)
 
     def _on_snapshot(self, sender: str, snapshot: Snapshot) -> None:
