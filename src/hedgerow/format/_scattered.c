@@ -1,4 +1,4 @@
-/* The steps of a scan that are taken for each scattered value. See _scattered.pyi. */
+/* The steps of a scan or a look-up that are taken for each scattered value or id. See _scattered.pyi. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
@@ -7,6 +7,9 @@
 typedef uint64_t u64;
 
 #define POSITION_BITS 16
+#define ROWS (((u64)1 << 17) - 1) /* These three are as in states.py. */
+#define LIVE ((u64)1 << 17)
+#define MASKED ((u64)1 << 39)
 
 #if defined(__x86_64__) && defined(__GLIBC__)
 #define FOR_EACH_PROCESSOR __attribute__((target_clones("avx2", "default")))
@@ -108,7 +111,25 @@ static PyObject *join_planes(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS}, {NULL}};
+static PyObject *note_held(PyObject *self, PyObject *args) {
+    Words queries, addresses, states;
+    Py_buffer rows, revisions;
+    if (!PyArg_ParseTuple(args, "O&O&O&w*w*", as_words, &queries, as_words, &addresses, as_words, &states, &rows, &revisions))
+        return NULL;
+    int fits = queries.count == addresses.count && queries.count == states.count && rows.len == revisions.len, has_masked = 0;
+    for (size_t i = 0; fits && i < queries.count; i++) {
+        u64 query = at(queries, i), state = at(states, i), *row = rows.buf, *revision = revisions.buf;
+        if (!(fits = query < (size_t)rows.len / 8) || !(state & LIVE)) continue;
+        if (state & MASKED) has_masked = 1;
+        else if (state & ROWS) row[query] = at(addresses, i);
+        else revision[query] = Py_MAX(revision[query], at(addresses, i));
+    }
+    PyBuffer_Release(&rows), PyBuffer_Release(&revisions);
+    return fits ? PyBool_FromLong(has_masked) : misfit();
+}
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS},
+                                {"note_held", note_held, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scattered", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__scattered(void) { return PyModule_Create(&definition); }

@@ -17,3 +17,6 @@ def pick(
 
 def join_planes(planes: bytes, low: int, /) -> bytearray:
     """The rows, and then the segments' numbers, of a page of a bundle."""
+
+def note_held(queries: _Words, addresses: _Words, states: _Words, rows: _Words, revisions: _Words, /) -> bool:
+    """Note each query's row and highest revision in the segments that are held whole. True if it met a masked one."""

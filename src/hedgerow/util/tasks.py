@@ -1,12 +1,11 @@
 """Small tools for the event loop."""
 
 import asyncio
-from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from hedgerow.util import room
+from hedgerow.util import _recent, room
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -196,31 +195,12 @@ class Batcher(Generic[T, U]):
             self._running = False
 
 
-class Cache(Generic[T]):
+class Cache(_recent.Recent[T]):
     """Immutable values within a budget of bytes. The least recently used go first."""
 
     def __init__(self, budget_bytes: int) -> None:
-        self._room = budget_bytes
-        self._items: OrderedDict[Hashable, tuple[T, int]] = OrderedDict()
+        super().__init__(budget_bytes)
         self._loading: dict[Hashable, asyncio.Task[T]] = {}
-
-    def get(self, key: Hashable) -> T | None:
-        item = self._items.get(key)
-        if item is None:
-            return None
-        self._items.move_to_end(key)
-        return item[0]
-
-    def put(self, key: Hashable, value: T, size_bytes: int) -> None:
-        self.discard(key)
-        self._items[key] = value, size_bytes
-        self._room -= size_bytes
-        while self._room < 0:
-            self._room += self._items.popitem(last=False)[1][1]
-
-    def discard(self, key: Hashable) -> None:
-        if item := self._items.pop(key, None):
-            self._room += item[1]
 
     async def load(self, key: Hashable, fetch: Callable[[], Awaitable[tuple[T, int]]]) -> T:
         """Return the cached value, or fetch it with its size, once for all who ask meanwhile."""

@@ -148,18 +148,23 @@ async def find(version: Version, matches: Matches, count: int) -> Found:
         return np.where(states & ROWS, 1, 0)
 
     async def note(matches: Matches) -> None:
-        matches, states = await _live(version, matches, are_rows)
-        held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
-        at = slice(None) if (are_held_rows := held & is_row).all() else are_held_rows
-        found.rows[matches.queries[at]] = matches.addresses[at]
-        if not is_row.all():
-            np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
+        if matches.twins.size:
+            matches, _ = await _live(version, matches, are_rows)
+        queries, addresses = matches.queries, matches.addresses
+        states = await version.states(matches.numbers())
+        if _scattered.note_held(queries, addresses, states, *found):
+            at = np.flatnonzero(states & MASKED)
+            at = at[await version.holds(addresses[at], states[at])]
+            _scattered.note_held(queries[at], addresses[at], states[at] ^ MASKED, *found)
 
-    found = Found(*np.zeros((2, count), np.int64))
-    await note(matches.take(slice(_MATCHES_A_STEP)))
-    for start in range(_MATCHES_A_STEP, len(matches.queries), _MATCHES_A_STEP):
-        await pace.give_way()
-        await note(matches.take(slice(start, start + _MATCHES_A_STEP)))
+    await complete_for(matches, version)
+    found, total = Found(np.zeros(count, np.int64), np.zeros(count, np.int64)), len(matches.queries)
+    for start in range(0, total, _MATCHES_A_STEP):
+        if start:
+            await pace.give_way()
+        await note(
+            matches.take(slice(start, start + _MATCHES_A_STEP)) if total > _MATCHES_A_STEP else matches
+        )
     return found
 
 
