@@ -239,7 +239,7 @@ def test_an_object_is_recoded_though_only_its_holders_have_noted_a_deletion():
     async def story(world):
         storm = await filled(world)
         for machine in storm.machines:
-            machine.disk._note_deleted(sorted(machine.held()))
+            machine.disk._deletions.note(sorted(machine.held()))
         world.change(changes.reshaped)
         await storm.until(storm.is_settled, 30)
 

@@ -2,6 +2,7 @@
 
     objects/               the copies; the keeper locks this folder while the node is whole
     objects/deleted/<epoch> names that repair must not bring back; they go back in time with the copies
+    repair/deleting        room for more of those, which is held for when the disk is full
     repair/fence           its length is the `since` of the oldest layout for which a put counts
     repair/drops/          what movers have told the keeper to drop
     repair/wanted/<key>    a copy or fragment to make again
@@ -23,13 +24,14 @@ import os
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, groupby
+from itertools import chain
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from hedgerow.cluster.replicas.catalog_file import reading
+from hedgerow.cluster.replicas.deletions import Deletions
 from hedgerow.cluster.replicas.losses import Losses
 from hedgerow.cluster.replicas.messages import Progress
 from hedgerow.cluster.replicas.names import (
@@ -51,10 +53,9 @@ from hedgerow.storage import byte_locks, own_files
 from hedgerow.storage.coding.keys import KEY, name_of
 from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.object_logs import HeldObjects
-from hedgerow.storage.objects import EPOCH, Absent, Damaged, epoch_of, epoch_prefix
+from hedgerow.storage.objects import EPOCH, Absent, Damaged, epoch_of
 from hedgerow.storage.syncing import sync_folder
 
-DELETIONS_KEPT_SECONDS = 30 * 86400
 WEIGHING_SECONDS = 0.25
 STORING_SECONDS = 10
 """A deletion waits this long for copies that repair is storing. If they come later, they are garbage again."""
@@ -72,7 +73,7 @@ class Disk:
         self.losses = Losses(self.notes / "lost")
         self._wanted = self.notes / "wanted"
         self._storing = self.notes / "storing"
-        self._deleted = self.objects.path / "deleted"
+        self._deletions = Deletions(self.objects.path / "deleted", self.notes / "deleting")
         self._free_share, self._weigh_at = 1.0, 0.0
         self._fence = str(self.notes / "fence")
         self.used_at = -math.inf
@@ -201,16 +202,15 @@ class Disk:
 
     async def delete(self, names: Sequence[str]) -> None:
         """Note the names first, so that the keeper never takes their going for a loss, nor brings them back."""
-        with suppress(OSError):  # A full disk must still be able to delete.
-            await asyncio.to_thread(self._note_deleted, names)
+        is_noted = await self._try_to_note(names)
+        with suppress(OSError):
             await self._outlast_storing(set(map(epoch_of, names)))
         await self.objects.delete(names)
+        if not is_noted:  # A full disk must still be able to delete. A late note ends the count of a loss.
+            await self._try_to_note(names)
 
     def deleted(self, epoch: int) -> set[str]:
-        try:
-            return set((self._deleted / epoch_prefix(epoch)).read_text(errors="replace").split())
-        except FileNotFoundError:
-            return set()
+        return self._deletions.of(epoch)
 
     async def forget_deletions_of_other_histories(self) -> bool:
         """A restore brings names back, and starts a history. True if any were forgotten, and with them the catalog."""
@@ -220,19 +220,15 @@ class Disk:
             known = set(path.read_text(errors="replace").split())
         if histories <= known:
             return False
-        if forgotten := own_files.files(self._deleted, EPOCH):
+        if forgotten := self._deletions.are_any():
             self.catalog.unlink(missing_ok=True)
-            for note in forgotten:
-                note.unlink()
-            sync_folder(self._deleted)
+            self._deletions.forget_all()
             sync_folder(self.notes)
         write_private(path, "\n".join(sorted(known | histories)).encode())
-        return bool(forgotten)
+        return forgotten
 
-    def forget_old_deletions(self) -> None:
-        for path in own_files.files(self._deleted, EPOCH):
-            if time.time() - path.stat().st_mtime > DELETIONS_KEPT_SECONDS:
-                path.unlink()
+    def tidy_deletions(self) -> None:
+        self._deletions.tidy()
 
     def progress(self) -> Progress:
         try:
@@ -269,13 +265,11 @@ class Disk:
                 ):
                     await asyncio.sleep(0.01)
 
-    def _note_deleted(self, names: Sequence[str]) -> None:
-        self._deleted.mkdir(parents=True, exist_ok=True)
-        for epoch, group in groupby(sorted(names), epoch_of):
-            with open(self._deleted / epoch_prefix(epoch), "ab", buffering=0) as file:
-                file.write("".join(f"\n{name}" for name in group).encode())
-                os.fdatasync(file.fileno())
-        sync_folder(self._deleted)
+    async def _try_to_note(self, names: Sequence[str]) -> bool:
+        with suppress(OSError):
+            await asyncio.to_thread(self._deletions.note, names)
+            return True
+        return False
 
     @contextmanager
     def _opened(self) -> Iterator[int]:

@@ -262,7 +262,7 @@ class Keeper:
     async def _scrub(self) -> None:
         """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""
         await asyncio.to_thread(self._disk.objects.tidy)
-        await asyncio.to_thread(self._disk.forget_old_deletions)
+        await asyncio.to_thread(self._disk.tidy_deletions)
         middle = 1 + int(random.random() * await self._catalog.call(Catalog.epoch_before, NO_EPOCH))
         for epoch, least in (middle, 1), (NO_EPOCH, middle):
             while (epoch := await self._catalog.call(Catalog.epoch_before, epoch)) >= least:

@@ -1,0 +1,65 @@
+"""What a holder deletes on a full disk is never taken for lost."""
+
+import asyncio
+import errno
+from contextlib import closing
+
+import pytest
+from replica_rig import ALONE
+
+from hedgerow.cluster.replicas import deletions
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
+from hedgerow.cluster.settings import config
+from hedgerow.storage.objects import object_name
+
+CLIPS = {object_name(epoch, data): data for epoch in (1, 2) for data in (b"one", b"two")}
+
+
+def no_room(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk = Disk(config.parse('data = "data"\n[[nodes]]\nhost = "a"', tmp_path).nodes[0])
+    for name, data in CLIPS.items():
+        asyncio.run(disk.objects.put(name, data))
+    return disk
+
+
+@pytest.fixture
+def catalog(disk):
+    with closing(Catalog(disk, ALONE, "a")) as catalog:
+        catalog.scan(ALONE, {})
+        yield catalog
+
+
+def test_a_deletion_is_noted_though_no_block_is_free(disk, catalog, monkeypatch):
+    kept, *gone = CLIPS
+    disk.tidy_deletions()
+    with monkeypatch.context() as patch:
+        patch.setattr(deletions.Deletions, "_append", no_room)
+        for name in gone:
+            asyncio.run(disk.delete([name]))
+        disk.tidy_deletions()
+        catalog.scan(ALONE, {})
+        disk.want_vanished()
+        assert not disk.wanted() and disk.objects.list_names(1) == [kept] and not disk.objects.list_names(2)
+
+    disk.tidy_deletions()
+    assert not any((disk.notes / "deleting").read_bytes())
+    assert (disk.deleted(1), disk.deleted(2)) == ({gone[0]}, {*gone[1:]})
+    asyncio.run(disk.objects.delete([kept]))
+    with pytest.raises(CopiesLost):
+        catalog.scan(ALONE, {})
+
+
+def test_with_no_room_held_either_it_is_noted_in_the_room_that_it_frees(disk, catalog, monkeypatch):
+    append = deletions.Deletions._append
+    monkeypatch.setattr(
+        deletions.Deletions, "_append", lambda *it: (no_room if disk.objects.list_names(1) else append)(*it)
+    )
+    asyncio.run(disk.delete(list(CLIPS)))
+    catalog.scan(ALONE, {})
+    assert disk.deleted(1) | disk.deleted(2) == CLIPS.keys()
