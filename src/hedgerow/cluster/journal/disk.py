@@ -12,7 +12,7 @@ from typing import TypeAlias
 from msgspec import msgpack
 
 from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
-from hedgerow.cluster.journal.consensus.files import Files, Image
+from hedgerow.cluster.journal.consensus.files import Files, Image, NoRoom
 from hedgerow.cluster.journal.consensus.key_map import View
 from hedgerow.cluster.journal.consensus.member import Member, store_id
 from hedgerow.cluster.journal.consensus.messages import Letter, Standing, Synced, Write
@@ -26,6 +26,7 @@ _REFRESH_SECONDS = 60
 _REFRESH_BYTES_A_SECOND = 64 << 10
 """It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
 _INSPECT_TICKS = 10
+_RETRY_TICKS = round(5 / TICK_SECONDS)
 
 _Job: TypeAlias = Write | Callable[[], None]
 
@@ -56,7 +57,7 @@ class Disk:
         self._jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
         self._needs_repair = self._awaits_files = bool(files.damage)
         self._is_checkpointing = self._are_files_lost = False
-        self._ticks = self._checkpointed_at = 0
+        self._ticks = self._checkpointed_at = self._retry_at = 0
         self._written_at: int | None = None
         threading.Thread(target=self._guarded, args=[self._work], name="journal", daemon=True).start()
 
@@ -101,9 +102,8 @@ class Disk:
             LEAST_BATCH_BYTES, _CHECKPOINTS * self._files.checkpoint_bytes
         )
         age_seconds = (self._ticks - self._checkpointed_at) * TICK_SECONDS
-        if is_long or age_seconds > max(
-            _REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND
-        ):
+        is_old = age_seconds > max(_REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND)
+        if (is_long or is_old) and self._ticks >= self._retry_at:
             self._is_checkpointing, self._checkpointed_at = True, self._ticks
             self._jobs.put(partial(self._checkpoint, *self._state(), self._image()))
         elif self._ticks % _INSPECT_TICKS == 0:
@@ -169,14 +169,17 @@ class Disk:
             self._loop.call_soon_threadsafe(self._synced, letters)
 
     def _checkpoint(self, standing: Standing, position: Position, batches: list[Batch], image: Image) -> None:
-        """It is given up if its files are deleted under it. Ending the process could cost the quorum."""
+        """It is given up if its files are deleted under it, or do not fit. Ending the process could cost the quorum."""
         try:
             generation = self._files.begin_checkpoint(standing, position, batches)
         except FileNotFoundError:
             return self._end_checkpoint()
+        except NoRoom:
+            self._retry_at = self._ticks + _RETRY_TICKS
+            return self._end_checkpoint()
 
         def finish() -> None:
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError, NoRoom):
                 self._files.finish_checkpoint(generation, position, image)
             self._end_checkpoint()
 

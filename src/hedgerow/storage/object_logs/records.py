@@ -4,7 +4,6 @@ A writer holds a shared lock on the file while it appends. So whoever gets the e
 record is under way.
 """
 
-import ctypes
 import errno
 import fcntl
 import os
@@ -15,6 +14,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_digest
 
+from hedgerow.storage.blocks import punch_hole
 from hedgerow.storage.cached_pages import pread_past
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.folder import read_without_waiting
@@ -38,10 +38,6 @@ _SEARCH_BYTES = 64 << 10
 _BLOCK_BYTES = 4096
 _FOLIO_BYTES = 2 << 20
 """The most that Linux caches as one piece."""
-_PUNCH_HOLE_KEEPING_SIZE = 3
-
-_fallocate = ctypes.CDLL(None).fallocate64
-_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
 
 class Record(NamedTuple):
@@ -237,7 +233,7 @@ class LogFile:
         return bytes(self.read(at, _FRAME_BYTES))
 
     def _punch(self, start: int, end: int) -> None:
-        if _fallocate(self.descriptor, _PUNCH_HOLE_KEEPING_SIZE, start, end - start):
+        if not punch_hole(self.descriptor, start, end - start):
             os.pwrite(self.descriptor, bytes(end - start), start)
 
     def _parse(self, header: bytes, offset: int) -> Record | None:

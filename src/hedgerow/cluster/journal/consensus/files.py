@@ -6,8 +6,11 @@
 
 A member starts from its newest checkpoint, and the batches of that generation and of all later ones. Nothing is ever
 overwritten: a batch whose parent is not the last one cuts off the fork.
+
+The newest `batches` file holds blocks beyond its end, so it takes writes after another program has filled the disk.
 """
 
+import errno
 import os
 import re
 import threading
@@ -37,6 +40,7 @@ from hedgerow.cluster.journal.consensus.member import Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
 from hedgerow.errors import Unavailable
 from hedgerow.storage import own_files
+from hedgerow.storage.blocks import hold_blocks
 from hedgerow.storage.refs import Entry
 from hedgerow.storage.syncing import sync_folder
 
@@ -46,6 +50,8 @@ _UNTOLD = "untold"
 """Among files that were set aside, until the cluster has noted that they are stale."""
 _PAGE_ROWS = 1000
 _REPLACE_ATTEMPTS = 5
+RESERVE_BYTES = 4 << 20
+_TOP_UP_BYTES = RESERVE_BYTES // 8
 _SYNCED = os.O_WRONLY | os.O_DSYNC
 """A separate sync would have the thread wait once more for the interpreter's lock."""
 
@@ -135,7 +141,7 @@ class Files:
         self._standing = Standing()
         self._generation = 0
         self._descriptor = -1
-        self._offset = 0
+        self._offset = self._top_up_at = 0
         self._finishing = threading.Lock()
         self._loaded: dict[tuple[str, int], int] = {}
 
@@ -160,7 +166,8 @@ class Files:
             self._standing = replace(self._standing, is_sound=False)
         else:
             self._descriptor = os.open(self._path(_BATCHES, self._generation), _SYNCED)
-            os.ftruncate(self._descriptor, self._offset)
+            if os.fstat(self._descriptor).st_size != self._offset:  # It would give up the reserve.
+                os.ftruncate(self._descriptor, self._offset)
             self._offset -= len(last) + HEAD_BYTES
             self._write_frame(last)
             os.fsync(self._descriptor)
@@ -226,21 +233,27 @@ class Files:
         sync_folder(self._folder.parent)
         self._generation = self._newest_generation()
         keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
-        generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
+        generation = self.begin_checkpoint(
+            standing if self.damage else self._standing, position, batches, needs_reserve=False
+        )
         self.finish_checkpoint(generation, position, image, keep)
         self._append(_Record(standing, position, []))
         self.damage = None
 
-    def begin_checkpoint(self, standing: Standing, position: Position, batches: list[Batch]) -> int:
+    def begin_checkpoint(
+        self, standing: Standing, position: Position, batches: list[Batch], needs_reserve: bool = True
+    ) -> int:
         """Start a generation, whose checkpoint will be at `position`. `batches` are all that follow that.
 
-        Writes can go on after a `FileNotFoundError` from this or from `finish_checkpoint`.
+        Writes can go on after a `FileNotFoundError` or a `NoRoom` from this or from `finish_checkpoint`.
         """
         generation = self._generation + 1
         first = frame(_encode(_Record(standing, position, batches)), 0)
         path = self._path(_BATCHES, generation)
-        _publish(path, [first])
-        descriptor = os.open(path, _SYNCED)
+        _publish(path, [first], RESERVE_BYTES * needs_reserve)
+        descriptor, self._top_up_at = os.open(path, _SYNCED), 0
+        with suppress(OSError):  # The older file's reserve is freed.
+            os.ftruncate(self._descriptor, os.fstat(self._descriptor).st_size)
         self.close()
         self._descriptor = descriptor
         self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
@@ -308,6 +321,10 @@ class Files:
 
     def _write_frame(self, payload: bytes) -> None:
         data = memoryview(frame(payload, self._offset))
+        if self._offset >= self._top_up_at:
+            self._top_up_at = self._offset + _TOP_UP_BYTES
+            with suppress(OSError):
+                hold_blocks(self._descriptor, self._offset, RESERVE_BYTES)
         while data:
             written = os.pwrite(self._descriptor, data, self._offset)
             data, self._offset = data[written:], self._offset + written
@@ -348,6 +365,10 @@ class Files:
         return self._folder / f"{kind}{generation:08d}"
 
 
+class NoRoom(OSError):
+    """A new file did not fit, and nothing has changed."""
+
+
 class _Damage(Exception):
     pass
 
@@ -357,15 +378,23 @@ def _generations(folder: Path, kind: str) -> list[int]:
     return sorted(int(path.name.removeprefix(kind)) for path in paths)
 
 
-def _publish(path: Path, pieces: Iterable[bytes]) -> int:
+def _publish(path: Path, pieces: Iterable[bytes], reserve_bytes: int = 0) -> int:
     """Make a file appear whole, or not at all. Returns its size."""
     draft = path.with_suffix(".new")
-    with draft.open("wb") as file:
-        for piece in pieces:
-            file.write(piece)
-        file.flush()
-        os.fsync(file.fileno())
-        size = file.tell()
+    try:
+        with draft.open("wb") as file:
+            if reserve_bytes:
+                hold_blocks(file.fileno(), 0, reserve_bytes)
+            for piece in pieces:
+                file.write(piece)
+            file.flush()
+            os.fsync(file.fileno())
+            size = file.tell()
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        draft.unlink(missing_ok=True)
+        raise NoRoom(error.errno, error.strerror, str(path)) from None
     draft.rename(path)
     sync_folder(path.parent)
     return size
