@@ -166,6 +166,8 @@ class Trial:
 
 
 class History:
+    acts = ACTS
+
     def __init__(self, stores, seed, prefix="", types=False, is_checked=True, saved=None):
         self.stores, self.rng, self.prefix = (
             dict(zip(PLACES, stores, strict=True)),
@@ -194,7 +196,7 @@ class History:
         for _ in range(steps):
             at = self.rng.choice([each for each in [*PLACES, "lab", "lab", "ann"] if self.branches[each]])
             branch = self.rng.choice(self.branches[at][:1] + self.branches[at])
-            [act] = self.rng.choices(list(ACTS), list(ACTS.values()))
+            [act] = self.rng.choices(list(self.acts), list(self.acts.values()))
             try:
                 getattr(self, act)(at, branch)
             except BaseException:
@@ -282,9 +284,9 @@ class History:
         ids = self.some(at, branch) if self.rng.random() < 0.7 else None
         self.write(at, branch, "detach", "p", [self.rng.choice(["k", "text"])], ids or None)
 
-    def revert(self, at, branch):
+    def revert(self, at, branch, among=3):
         if commits := self.commits.get(branch):
-            (commit, step), before = self.rng.choice(commits[-3:]), content(self.stores[at], branch)
+            (commit, step), before = self.rng.choice(commits[-among:]), content(self.stores[at], branch)
             self.do(at, f"revert step {step} on {branch}", lambda store: store.revert(commit, branch), branch)
             self.restored += content(self.stores[at], branch).keys() - before.keys()
 
@@ -426,6 +428,17 @@ class History:
     def digests(self):
         refs = ((at, name) for at in PLACES for name in self.branches[at] + self.pins[at])
         return {f"{at} {name}": self.stores[at].snapshot(name).digest() for at, name in refs}
+
+
+class RevertedMerges(History):
+    """It removes more, and often reverts a merge at once, and then that revert."""
+
+    acts = ACTS | {"remove": 6, "revert": 3, "merge": 4, "attach": 2, "detach": 1, "correct": 1, "add": 2}
+
+    def merge(self, at, branch, source=None):
+        super().merge(at, branch, source)
+        for _ in range(self.rng.choice([1, 1, 2]) if self.rng.random() < 0.4 else 0):
+            self.revert(at, branch, among=1)
 
 
 def as_table(row):

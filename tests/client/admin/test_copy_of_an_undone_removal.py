@@ -79,9 +79,30 @@ def test_the_revert_of_a_merge_ends_no_withdrawal_that_came_by_another_route(
     laptop.pin("work", "back")
     laptop.copy("back", lab)
 
-    is_left_out = is_subset or is_row_reverted
-    with nullcontext() if is_left_out else pytest.raises(hedgerow.Conflict, match="'a'"):
+    with nullcontext() if is_row_reverted else pytest.raises(hedgerow.Conflict, match="'a'"):
         lab.merge("back", "main")
     lab.merge("back", "main", prefer="into")
     with pytest.raises(hedgerow.Conflict, match="withdrawn"):
         main.import_rows({"id": ["a"], "n": [2]})
+
+
+@pytest.mark.parametrize("withdrawer", ["sender", "receiver"])
+def test_such_a_sample_conflicts_with_its_withdrawal_and_still_corrects_older_pins(tmp_path, withdrawer):
+    lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
+    (main := lab.create_branch("main")).import_rows({"id": ["a", "other"]})
+    main.attach("p", {"id": ["a"], "k": ["old"]})
+    lab.pin("main", "v1"), lab.copy("v1", laptop)
+    here, there = (laptop, lab) if withdrawer == "sender" else (lab, laptop)
+    here.create_branch("without", "v1").remove(["a"])
+    here.pin("without", "v2"), here.copy("v2", there)
+    laptop.create_branch("work", "v1").attach("p", {"id": ["a"], "k": ["new"]}, replace=True)
+    laptop.revert(laptop.merge("v2", "work").id, "work")
+    laptop.pin("work", "back"), laptop.copy("back", lab)
+
+    for store in laptop, lab:
+        store.create_branch("on-v2", "v2")
+        with pytest.raises(hedgerow.Conflict, match="'a'"):
+            store.merge("back", "on-v2")
+        store.create_branch("on-v1", "v1")
+        store.merge("back", "on-v1")
+        assert store.snapshot("on-v1").get(["a"])["p/k"].to_pylist() == ["new"]

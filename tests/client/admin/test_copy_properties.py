@@ -7,10 +7,10 @@ import tarfile
 import pytest
 
 import hedgerow
-from tests.client.admin.copy_histories import PLACES, History, fixture_of
+from tests.client.admin.copy_histories import PLACES, History, RevertedMerges, fixture_of
 
 SEEDS = range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "8")))
-RARE = 16, 32, 54, 84
+RARE = 16, 32, 54, 84, 5040
 """They reach the exceptions that the first seeds do not."""
 
 
@@ -23,6 +23,11 @@ def run(history, steps=40):
 @pytest.mark.parametrize("seed", sorted({*SEEDS, *RARE}))
 def test_in_folders(tmp_path, seed):
     run(History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, types=seed % 2))
+
+
+@pytest.mark.parametrize("seed", sorted({*SEEDS[:2], 10002, 10024, 10036, 10057, 10092}))
+def test_with_reverted_merges(tmp_path, seed):
+    run(RevertedMerges([hedgerow.connect(tmp_path / at) for at in PLACES], seed))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its row conflicts with that of an older copy")

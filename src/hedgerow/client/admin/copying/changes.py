@@ -71,6 +71,8 @@ class Base(NamedTuple):
     """Of the dropped samples: the rows (under "") and values that the pin has had, and replaced or detached."""
     freed: Ids
     """Those of the removed whose withdrawals the sender had, and has reverted."""
+    freed_apart: Ids
+    """Those of the dropped whose withdrawals only the revert of a merge ended, which does not speak for this twin."""
 
     @classmethod
     def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":
@@ -96,8 +98,8 @@ class Base(NamedTuple):
         replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         shared = (there & here) - dropped
         freed = known(pin, withdrawn(ours, shared - withdrawn(pin, shared, or_restored=True)))
-        dropped |= pasts.freed_apart(source, ours.id, pin.id, freed)
-        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed - dropped)
+        dropped |= (apart := pasts.freed_apart(source, ours.id, pin.id, freed))
+        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed - dropped, apart)
 
 
 def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:

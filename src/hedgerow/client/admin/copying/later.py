@@ -66,6 +66,7 @@ class LaterCopy:
         self._take_back(_union(base.changes.changed for base in self._bases))
         self._take_away(self._work)
         self._undo_again()
+        self._clear_freed_apart()
         rows = _union(base.changes.written | base.dropped for base in self._bases)
         self._write_rows(rows, self._work)
         for base in self._bases:
@@ -105,8 +106,14 @@ class LaterCopy:
         if not ids:
             return
         head = self._work.head()
-        ids = compare(head, self._pin, ids, column)[0] | compare(twin, self._pin, ids, column)[1]
-        ids -= kept_out(head, twin, ids, column)
+        due = compare(head, self._pin, ids, column)[0] | compare(twin, self._pin, ids, column)[1]
+        for (
+            base
+        ) in self._bases:  # What the head has as the pin does may come from there, not from an earlier run.
+            due |= (kept := shown(base.twin, ids - base.dropped)) - compare(
+                base.twin, self._pin, kept, column
+            )[0]
+        ids = due - kept_out(head, twin, due, column)
         for table in in_steps(read(twin, ids, ["id", column] if column else row_columns(twin))):
             with suppress(Conflict):
                 (self._work.attach if column else self._work.put)(table)
@@ -176,6 +183,11 @@ class LaterCopy:
                 writer.put(rows)
             self._done += len(rows)
         return bool(differing)
+
+    def _clear_freed_apart(self) -> None:
+        """Such a row from an older twin would give way to its withdrawal. Written anew, it conflicts with that."""
+        ids = shown(self._pin, _union(base.freed_apart for base in self._bases))
+        self._work.remove(shown(self._work.head(), ids), withdraws=False)
 
     def _put_in_order(self) -> None:
         """From the first row that is out of place, all are stored again. That changes no cell."""

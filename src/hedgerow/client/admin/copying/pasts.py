@@ -44,11 +44,13 @@ def filtered_from(store: Store, head: str) -> list[Commit]:
     return found
 
 
-def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> Iterator[Twin]:
+def bases(
+    source: Store, pin: str, target: Store, twins: Collection[Twin], is_used_whole: Callable[[Twin], bool]
+) -> Iterator[Twin]:
     """The twins that are ancestors of the pin, or subsets of one, newest first. None that a newer one holds is needed.
 
     Only a twin that reaches the pin through no subset but the pin's own can stand for another, since any other may
-    have samples dropped which the older one brings by another way.
+    have samples dropped which the older one brings by another way. Nor can one that is not used whole.
     """
     past, whole = Past(source, pin), Past(source, filtered_from(source, pin)[-1].id, past_subsets=False)
     commits = {ours: filtered_from(source, ours) for ours in {twin.ours for twin in twins}}
@@ -61,7 +63,7 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
             continue
         if any(map(past.has, commits[twin.ours])):
             yield twin
-            if any(map(whole.has, commits[twin.ours])):
+            if any(map(whole.has, commits[twin.ours])) and is_used_whole(twin):
                 holders.append(Past(target, twin.theirs, past_subsets=False))
 
 
