@@ -3,6 +3,7 @@
 import asyncio
 import errno
 from contextlib import closing
+from unittest.mock import AsyncMock
 
 import pytest
 from replica_rig import ALONE
@@ -11,7 +12,7 @@ from hedgerow.cluster.replicas import deletions
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
 from hedgerow.cluster.settings import config
-from hedgerow.storage.objects import object_name
+from hedgerow.storage.objects import Damaged, object_name
 
 CLIPS = {object_name(epoch, data): data for epoch in (1, 2) for data in (b"one", b"two")}
 
@@ -63,3 +64,11 @@ def test_with_no_room_held_either_it_is_noted_in_the_room_that_it_frees(disk, ca
     asyncio.run(disk.delete(list(CLIPS)))
     catalog.scan(ALONE, {})
     assert disk.deleted(1) | disk.deleted(2) == CLIPS.keys()
+
+
+def test_a_scrub_misses_nothing_that_is_deleted_under_it(disk, monkeypatch):
+    kept, gone, *_ = CLIPS
+    asyncio.run(disk.delete([gone]))
+    monkeypatch.setattr(disk.objects, "get", AsyncMock(side_effect=Damaged("its bytes are zeros")))
+    assert [asyncio.run(disk.verify(name)) for name in (kept, gone)] == ["damaged"] * 2
+    assert disk.wanted() == [kept]

@@ -137,8 +137,9 @@ class Disk:
             if key in (self._lost({name_of(key): []}) or ()):
                 self.want(key)
             return "missing"
-        except Damaged:
-            self.want(key)
+        except Damaged:  # A deleted record can read so, and is not missed.
+            if name_of(key) not in self.deleted(epoch_of(key)):
+                self.want(key)
             return "damaged"
         return "good"
 
