@@ -6,6 +6,7 @@ from time import monotonic, process_time
 
 import pytest
 
+from hedgerow.cluster.front.fullness import Clocks, held_up_seconds
 from hedgerow.cluster.front.gathering import OVERLOADED_CORES, Gathering
 from hedgerow.cluster.node.loads import Loads, front_environments
 
@@ -107,3 +108,17 @@ def test_stalls_elsewhere_move_few(cores):
         node.run(seconds, share * cores)
         dials += node.dials
     assert dials <= 6 * 30
+
+
+@pytest.mark.parametrize(
+    "clocks, seconds",
+    [
+        (Clocks(own=0.7, queued=0.3, idle=3, working=5, stolen=0), 0.3),
+        (Clocks(own=0.75, queued=0, idle=4, working=3, stolen=1), 0.25),
+        (Clocks(own=0.5, queued=0.5, idle=0, working=8, stolen=0), 0),
+        (Clocks(own=0, queued=0, idle=0, working=0, stolen=0), 0),
+    ],
+    ids=["queued", "stolen", "no idle core", "no time"],
+)
+def test_a_wait_for_a_core_fills_a_front_only_if_others_are_idle(clocks, seconds):
+    assert held_up_seconds(Clocks(0, 0, 0, 0, 0), clocks) == pytest.approx(seconds)

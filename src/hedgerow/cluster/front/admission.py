@@ -18,7 +18,7 @@ _MIB = 1 << 20
 SIZES: dict[RequestClass, tuple[int, int]] = {
     "heartbeat": (8192, 256 * _MIB),
     "ref": (512, 128 * _MIB),
-    "write": (64, 128 * _MIB),
+    "write": (160, 256 * _MIB),
     "upload": (16, 56 * _MIB),
     "lookup": (32, 128 * _MIB),
     "listing": (32, 128 * _MIB),

@@ -11,11 +11,15 @@ import math
 from time import monotonic, process_time
 from weakref import WeakSet
 
+from hedgerow.cluster.front.fullness import BusyClock
 from hedgerow.cluster.node.loads import Load, Loads
 
-FULL_CORES = 0.6
-"""Fronts are filled to this."""
-OVERLOADED_CORES = 0.8
+FULL_CORES = 0.85
+"""Fronts are filled to this. The fuller one is, the more requests share each turn of its loop, and each message."""
+OVERLOADED_CORES = 0.95
+_RELIEVING_CORES = 0.75
+"""An overloaded front sheds only while another has less than this, or the two would take turns."""
+_QUIET_CORES = 0.2
 LARGE_REQUEST_BYTES = 4 << 20
 LARGE_ANSWER_BYTES = 256 << 10
 _TICK_SECONDS = 0.25
@@ -58,9 +62,10 @@ class Gathering:
         return True
 
     async def run(self) -> None:
+        clock = BusyClock()
         while True:
             await asyncio.sleep(_TICK_SECONDS if self._load.writes > 0.1 else _IDLE_TICK_SECONDS)
-            self.tick(monotonic(), process_time())
+            self.tick(monotonic(), clock.seconds(is_quiet=self._load.cores < _QUIET_CORES))
 
     def tick(self, now: float, cpu_seconds: float) -> None:
         seconds = now - self._load.at
@@ -84,4 +89,5 @@ class Gathering:
             writes_ahead + writes_left >= _LEAST_WRITES
             and sum(load.peak_cores for load in ahead) * writes_left < room * writes_ahead
         )
-        self._is_overloaded = cores > OVERLOADED_CORES and min(loads[row].cores for row in live) < FULL_CORES
+        least_cores = min(loads[row].cores for row in live)
+        self._is_overloaded = cores > OVERLOADED_CORES and least_cores < _RELIEVING_CORES

@@ -14,7 +14,7 @@ class Load(NamedTuple):
     at: float
     """In `time.monotonic` seconds."""
     cores: float
-    """The CPU that the process has just used."""
+    """The share of a core that the process has just used, or waited for."""
     peak_cores: float
     """The most that it has used lately. A stall elsewhere makes every front look idle for a moment."""
     writes: float
