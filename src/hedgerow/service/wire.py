@@ -22,6 +22,7 @@ PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 _LENGTH_BYTES = 4
+_encode = msgspec.msgpack.Encoder().encode
 _LARGE_BUFFER_BYTES = 128 << 10
 _LIGHT_DECODERS: dict[bytes, Callable[[memoryview, pa.Table | None], values.Data]] = {
     light_columns.START: light_columns.decode,
@@ -31,13 +32,14 @@ _MALFORMED = msgspec.DecodeError, pa.ArrowException, OSError, ValueError, Recurs
 
 
 def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
-    return _with_table(_counted(msgspec.msgpack.encode(message)), table)
+    head = _counted(_encode(message))
+    return head if table is None else _with_table(head, table)
 
 
 def encode_request(message: Any, data: values.Data | None) -> bytes | memoryview:
     if data is None or not (light := light_columns.encode(sent := values.Sent.of(data))):
         return encode(message, values.as_table(data))
-    head, length = _counted(msgspec.msgpack.encode(message)), len(light).to_bytes(_LENGTH_BYTES, "little")
+    head, length = _counted(_encode(message)), len(light).to_bytes(_LENGTH_BYTES, "little")
     return _with_table(b"".join([head, bytes(-len(head) % 8), light_columns.START, length, light]), sent.rest)
 
 

@@ -14,6 +14,8 @@ TICK = 0.25
 
 
 class Connection:
+    is_gathered = is_large = False
+
     def __init__(self, front):
         self.front = front
 

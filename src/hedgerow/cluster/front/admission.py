@@ -62,8 +62,7 @@ class Gate:
     def admit_now(self, place: "Place") -> bool:
         if self._waiting or place.weight > self._left["usual"]:
             return False
-        place.room = "usual"
-        self.charge(place, place.weight)
+        self._give(place, "usual", place.weight)
         return True
 
     async def admit(self, place: "Place", is_back: bool = False) -> None:
@@ -74,12 +73,28 @@ class Gate:
         self.admit_waiting()
         await turn
 
-    def charge(self, place: "Place", held: int) -> None:
-        self._costs_bytes += (bool(held) - bool(place.held)) * place.cost_bytes
-        change, place.held = held - place.held, held
-        self._left[place.room] -= change
-        if total := self._held.pop(place.token, 0) + change:
-            self._held[place.token] = total
+    def _give(self, place: "Place", room: _Room, size_bytes: int) -> None:
+        """To a place that holds nothing."""
+        place.room, place.held, token = room, size_bytes, place.token
+        self._costs_bytes += place.cost_bytes
+        self._left[room] -= size_bytes
+        self._held[token] = self._held.get(token, 0) + size_bytes
+
+    def take_back(self, place: "Place") -> None:
+        """All that it holds. This lets nobody in."""
+        if held := place.held:
+            place.held = 0
+            self._costs_bytes -= place.cost_bytes
+            self._left[place.room] += held
+            if left := self._held.pop(place.token) - held:
+                self._held[place.token] = left
+
+    def resize(self, place: "Place", size_bytes: int) -> None:
+        self.take_back(place)
+        if size_bytes:
+            self._give(place, place.room, size_bytes)
+        if self._waiting:
+            self.admit_waiting()
 
     def admit_waiting(self) -> None:
         while self._waiting:
@@ -107,8 +122,7 @@ class Gate:
         if not turn.cancelled():
             if not self._fits(place, room):
                 return False
-            place.room = room
-            self.charge(place, place.cost_bytes if room in AT_FULL_COST else place.weight)
+            self._give(place, room, place.cost_bytes if room in AT_FULL_COST else place.weight)
             turn.set_result(None)
         queue.popleft()
         del self._waiting[token]
@@ -120,18 +134,17 @@ class Gate:
 class Place:
     """One request's place at a gate. Whoever makes it must `leave` it in the end, even if its wait was cancelled."""
 
-    __slots__ = ("cost_bytes", "gate", "held", "room", "token", "weight")
+    __slots__ = ("cost_bytes", "gate", "held", "is_back", "room", "token", "weight")
 
     def __init__(self, gate: Gate, token: str, weight: int, cost_bytes: int = 0) -> None:
         self.gate, self.token, self.weight = gate, token, weight
-        self.held = 0
-        self.cost_bytes = max(cost_bytes, weight)
+        self.held, self.is_back = 0, False
+        self.cost_bytes = cost_bytes if cost_bytes > weight else weight
         self.room: _Room = "usual"
 
     def keep(self, size_bytes: int) -> None:
         """Hold just this much from now on, which is already in use, and so is not waited for."""
-        self.gate.charge(self, size_bytes)
-        self.gate.admit_waiting()
+        self.gate.resize(self, size_bytes)
 
     def leave(self) -> None:
-        self.keep(0)
+        self.gate.resize(self, 0)

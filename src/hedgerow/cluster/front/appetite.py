@@ -6,46 +6,59 @@ It holds nothing of that gate while it waits there, so requests that grow cannot
 import asyncio
 from time import monotonic
 
-from hedgerow.api.costs import COPIES
+from hedgerow.api.costs import COPIES, RequestClass
 from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.slow_log import Visit
-from hedgerow.util import room
 
 SIZE = 64, 768 << 20
 """The seats and bytes of each second gate."""
 _FREE_BYTES = 512 << 10
 _STREAMED_BYTES = 64 << 20
 """About what an operation holds at once of all that it compares, unless one read is larger."""
+_GATES: dict[RequestClass, str] = {
+    "lookup": "answer",
+    "scan": "answer",
+    "listing": "comparison",
+    "ref": "comparison",
+    "write": "comparison",
+    "upload": "comparison",
+}
+GATE_NAMES = frozenset(_GATES.values())
+CLASSES = frozenset(_GATES)
 
 
 class Appetite:
-    """One request runs inside `with`."""
+    """One request's, of one of the `CLASSES`. It is its `room.keeper` until it `end`s. Most never use it."""
 
-    def __init__(self, visit: Visit, gate: Gate, *, keeps_all: bool, moves: bool) -> None:
-        """One that `moves` gives up its first place, and has the second until its answer is sent."""
-        assert visit.place
-        self._visit, self._gate, self._keeps_all, self._moves = visit, gate, keeps_all, moves
-        self._allowed_bytes = max(visit.place.weight, _FREE_BYTES)
-        self._read_bytes = self._held_bytes = 0
-        self._place: Place | None = None
-        self._waiting: asyncio.Lock | None = None
-        self._has_ended = False
+    _read_bytes = _held_bytes = 0
+    _place: Place | None = None
+    _waiting: asyncio.Lock | None = None
+    _has_ended = False
 
-    def __enter__(self) -> None:
-        self._before = room.keeper.set(self._wait_for)
+    def __init__(
+        self, visit: Visit, weight: int, gates: dict[str, Gate], request_class: RequestClass
+    ) -> None:
+        self._visit, self._gates, self._class = visit, gates, request_class
+        self._allowed_bytes = weight if weight > _FREE_BYTES else _FREE_BYTES
 
-    def __exit__(self, *_: object) -> None:
-        room.keeper.reset(self._before)
-        del self._before
+    @property
+    def _moves(self) -> bool:
+        """Whether it gives up its first place, and has the second until its answer is sent."""
+        return self._class == "lookup"
+
+    def end(self) -> None:
         self._has_ended = True  # Work that it started may outlast it.
-        if self._place and self._moves:
+        if not self._place:
+            return
+        if self._moves:
             self._visit.place = self._place
-        elif self._place:
+        else:
             self._place.leave()
 
-    async def _wait_for(self, size_bytes: int) -> None:
+    async def __call__(self, size_bytes: int) -> None:
         self._read_bytes += size_bytes
-        kept_bytes = self._read_bytes if self._keeps_all else min(self._read_bytes, _STREAMED_BYTES)
+        keeps_all = _GATES[self._class] == "answer"
+        kept_bytes = self._read_bytes if keeps_all else min(self._read_bytes, _STREAMED_BYTES)
         self._held_bytes = max(self._held_bytes, size_bytes, kept_bytes)
         if self._lacks_room():
             self._waiting = self._waiting or asyncio.Lock()
@@ -57,13 +70,13 @@ class Appetite:
         return self._held_bytes > self._allowed_bytes and not self._has_ended
 
     async def _grow(self) -> None:
-        gate, visit, began = self._gate, self._visit, monotonic()
+        gate, visit, began = self._gates[_GATES[self._class]], self._visit, monotonic()
         former, self._place, self._allowed_bytes = self._place, None, 0
         place = Place(gate, visit.token, gate.weight(COPIES * (held_bytes := self._held_bytes)))
         if self._moves and visit.place:
             visit.place.leave()
         if former:
-            gate.charge(former, 0)  # Nobody else is let in before it has its turn again.
+            gate.take_back(former)  # Nobody else is let in before it has its turn again.
         try:
             await gate.admit(place, is_back=bool(former))
             visit.waited("room for what it reads", began)

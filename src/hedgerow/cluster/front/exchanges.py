@@ -38,6 +38,9 @@ _COPIED_BYTES = 128 << 10
 _END = b"\r\n\r\n"
 _CROWDED = CROWDED_HEADER + b": 1\r\n"
 _STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
+_ANSWER_HEAD = b"%bContent-Length: %b\r\nContent-Type: %b\r\nConnection: %b\r\n%b\r\n"
+_BINARY = b"application/octet-stream"
+_USUAL_ANSWER = _ANSWER_HEAD % (_STATUS_LINES[HTTPStatus.OK], b"%d", _BINARY, b"keep-alive", b"%b") + b"%b"
 
 _scratch = memoryview(bytearray(2 * _HEAD_BYTES))
 """Shared by the connections of the process's one loop. Each takes its bytes out at once."""
@@ -60,6 +63,9 @@ class Head:
             self.path, self.keeps_alive, self.is_bodiless = "", False, False
         finally:
             del self._parser  # It refers back to this.
+        self.unread_bytes = 2**64 if self.is_chunked or not self.path else self.size or 0
+        """A body of unknown length never ends."""
+        self.token = self.authorization.removeprefix("Bearer ")
 
     def on_url(self, url: bytes) -> None:
         self.path, _, self.query = url.decode(errors="replace").partition("?")
@@ -99,6 +105,8 @@ class Exchange(asyncio.BufferedProtocol):
         """Whether the connection outlives the current answer. `answer` may clear it."""
         self.stops_if_lost = False
         """While it is set, `answer` is cancelled if the client goes."""
+        self.is_gathered = self.is_large = False
+        """See `Gathering`."""
         self.header = b""
         """One more line for the head of the current answer."""
         self._shown_bytes = 0
@@ -111,7 +119,7 @@ class Exchange(asyncio.BufferedProtocol):
         self._unread_bytes = 0
         self._is_reading = True
         self._is_full = self._is_dropping = self._is_lost = False
-        self._news: asyncio.Future[None] | None = None
+        self._news: asyncio.Future[bool] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._timeout_seconds = self._deadline = self._timer_due = 0.0
 
@@ -119,17 +127,25 @@ class Exchange(asyncio.BufferedProtocol):
     def is_open(self) -> bool:
         return not (self._is_lost or self._transport.is_closing())
 
+    def client_waits(self) -> bool:
+        return self.is_open
+
     @property
     def waits_for_client(self) -> bool:
         return self._news is not None
 
+    def read_now(self) -> bytes | None:
+        """The body, if it has all come."""
+        if (size := self._unread_bytes) > len(held := self._held):
+            return None
+        self._held, self.received_bytes, self._unread_bytes = held[size:], size, 0
+        return held[:size]
+
     async def read(self) -> Bytes:
-        if (size := self._unread_bytes) > len(self._held):
-            await self.fill(body := wire.allocate(size))
-            return body
-        start, self._held = self._held[:size], self._held[size:]
-        self.received_bytes, self._unread_bytes = size, 0
-        return start
+        if (held := self.read_now()) is not None:
+            return held
+        await self.fill(body := wire.allocate(self._unread_bytes))
+        return body
 
     async def fill(self, room: memoryview) -> int:
         """Read on in the body. Returns how many bytes came: all, unless it was interrupted."""
@@ -160,6 +176,14 @@ class Exchange(asyncio.BufferedProtocol):
             status = HTTPStatus.PROCESSING if has_moved else HTTPStatus.CONTINUE
             self._transport.write(_STATUS_LINES[status] + _CROWDED * is_crowded + b"\r\n")
 
+    def send_now(self, body: Bytes) -> bool:
+        """Send a small answer of success, if the connection is ready for it and goes on. Otherwise use `send`."""
+        if self._unread_bytes or self._is_full or self.head.is_bodiless or not self.keeps_alive:
+            return False
+        if self.is_open:
+            self._transport.write(_USUAL_ANSWER % (len(body), self.header, body))
+        return True
+
     async def send(self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = "") -> None:
         pieces = self.begin_answer(status, parts, content_type)
         if len(pieces) == 1 and not self._is_full and self.is_open:
@@ -174,10 +198,10 @@ class Exchange(asyncio.BufferedProtocol):
         if self._unread_bytes <= len(self._held):
             self._held, self._unread_bytes = self._held[self._unread_bytes :], 0
         size = sum(map(len, parts))
-        head = b"%bContent-Length: %d\r\nContent-Type: %b\r\nConnection: %b\r\n%b\r\n" % (
+        head = _ANSWER_HEAD % (
             _STATUS_LINES[status],
-            size,
-            content_type.encode() or b"application/octet-stream",
+            b"%d" % size,
+            content_type.encode() or _BINARY,
             b"keep-alive" if self._is_reusable() else b"close",
             self.header,
         )
@@ -259,18 +283,31 @@ class Exchange(asyncio.BufferedProtocol):
             if not self._unfilled:
                 self._wake()
         elif not self._is_dropping:
-            self._held += _scratch[:nbytes]
-            if len(self._held) > _HEAD_BYTES:
+            held = self._held = self._held + _scratch[:nbytes]
+            if len(held) > _HEAD_BYTES:
                 self._is_reading = False
                 self._transport.pause_reading()
             if not self._is_full:
                 self._wake()
 
     async def _serve(self) -> None:
+        abort, waiting = self.abort, idle.waiting
         try:
-            while await self._begin():
+            while True:
+                while not (self._held and self._begin()):
+                    waiting[abort] = now = monotonic()
+                    try:
+                        if not (news := self._expect(IDLE_SECONDS, now)) or not await news:
+                            return
+                    finally:
+                        waiting.pop(abort, None)
+                if not self.head.path:
+                    await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
+                    return
                 await self._answer(self)
-                if not self._is_reusable():
+                if self._is_full:
+                    await self.write(deque())
+                if self._unread_bytes or not self.keeps_alive:
                     break
             if self._unread_bytes:
                 self._held, self._is_dropping = b"", True
@@ -280,45 +317,43 @@ class Exchange(asyncio.BufferedProtocol):
             if self._timer:
                 self._timer.cancel()
 
-    async def _begin(self) -> bool:
-        """Wait for the next request. One that is malformed is refused here."""
-        while (end := self._held.find(_END, 0, _HEAD_BYTES)) < 0 and len(self._held) <= _HEAD_BYTES:
-            idle.waiting[self.abort] = monotonic()
-            try:
-                if not await self._wait(IDLE_SECONDS):
-                    return False
-            finally:
-                idle.waiting.pop(self.abort, None)
-        text, self._held = self._held[: end + len(_END)], self._held[end + len(_END) :]
-        head = self.head = _parsed(text if end >= 0 else b"")
-        is_endless = head.is_chunked or not head.path
-        self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else head.size or 0
+    def _begin(self) -> bool:
+        """Take the next request's head, if it has come. One that is too long counts as malformed."""
+        held = self._held
+        if (end := held.find(_END, 0, _HEAD_BYTES) + len(_END)) >= len(_END):
+            head = self.head = _parsed(held[:end])
+        elif len(held) > _HEAD_BYTES:
+            head = self.head = _parsed(b"")
+        else:
+            return False
+        self._held, self.received_bytes, self._unread_bytes = held[end:], 0, head.unread_bytes
         self._shown_bytes, self.keeps_alive, self.header = self.moved_bytes, head.keeps_alive, b""
-        if not head.path:
-            await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
-        return bool(head.path)
+        return True
 
     def _is_reusable(self) -> bool:
         return self.keeps_alive and not self._unread_bytes
 
     async def _wait(self, timeout_seconds: float) -> bool:
-        """Whether anything happened in time. One timer serves many waits, since a timer costs as much as a read."""
+        return bool((news := self._expect(timeout_seconds, monotonic())) and await news)
+
+    def _expect(self, timeout_seconds: float, now: float) -> asyncio.Future[bool] | None:
+        """Whether anything happens in time. One timer serves many waits, since a timer costs as much as a read."""
         if not self.is_open:
-            return False
-        self._timeout_seconds, self._deadline = timeout_seconds, monotonic() + timeout_seconds
+            return None
+        self._timeout_seconds, self._deadline = timeout_seconds, now + timeout_seconds
         if not self._timer or self._timer_due > self._deadline:
             self._set_timer()
         if not (self._is_reading or self._is_full):
             self._is_reading = True
             self._transport.resume_reading()
-        self._news = self._loop.create_future()
-        await self._news
-        return self._deadline > 0
+        news = self._news = self._loop.create_future()
+        return news
 
-    def _wake(self) -> None:
-        news, self._news = self._news, None
-        if news and not news.done():
-            news.set_result(None)
+    def _wake(self, is_in_time: bool = True) -> None:
+        if news := self._news:
+            self._news = None
+            if not news.done():
+                news.set_result(is_in_time)
 
     def _set_timer(self) -> None:
         if self._timer:
@@ -331,5 +366,4 @@ class Exchange(asyncio.BufferedProtocol):
         if self._news and monotonic() < self._deadline:
             self._set_timer()
         elif self._news:
-            self._deadline = 0
-            self._wake()
+            self._wake(is_in_time=False)

@@ -38,7 +38,7 @@ def read_clocks() -> Clocks | None:
 
 
 def held_up_seconds(before: Clocks, after: Clocks) -> float:
-    """The time between these in which the process had work and no core, as far as another process could have had one."""
+    """For how long the process had work and no core, as far as another process could have had one."""
     own, queued, idle, working, stolen = (max(new - old, 0) for old, new in zip(before, after, strict=True))
     if not working:
         return 0

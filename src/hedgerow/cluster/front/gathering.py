@@ -9,7 +9,7 @@ stay where they were dealt, and so use every core. See `journal/few-busy-fronts.
 import asyncio
 import math
 from time import monotonic, process_time
-from weakref import WeakSet
+from typing import Protocol
 
 from hedgerow.cluster.front.fullness import BusyClock
 from hedgerow.cluster.node.loads import Load, Loads
@@ -34,31 +34,36 @@ _SHED_SHARE = 1 / 6
 """Of the connections that an overloaded front serves in one tick."""
 
 
+class Connection(Protocol):
+    is_gathered: bool
+    """Whether it is on this front because of its small writes."""
+    is_large: bool
+    """Whether it has moved much data."""
+
+
 class Gathering:
     def __init__(self, loads: Loads) -> None:
         self._loads = loads
         self._load = Load(monotonic(), 0.0, 0.0, 0.0)
         self._cpu_seconds = process_time()
         self._is_spare = self._is_overloaded = False
-        self._gathered: WeakSet[object] = WeakSet()
-        self._large: WeakSet[object] = WeakSet()
         self._served: set[int] = set()
         self._writes = self._shed = 0
 
-    def keeps(self, connection: object, is_write: bool, request_bytes: int, answer_bytes: int) -> bool:
+    def keeps(self, connection: Connection, is_write: bool, request_bytes: int, answer_bytes: int) -> bool:
         """Whether the connection should outlive the answer that is about to be sent."""
-        self._served.add(id(connection))
         if request_bytes > LARGE_REQUEST_BYTES or answer_bytes > LARGE_ANSWER_BYTES:
-            self._large.add(connection)
-        elif is_write and connection not in self._large:
+            connection.is_large = True
+        elif is_write and not connection.is_large:
             self._writes += 1
             if self._is_spare:
                 return False
-            self._gathered.add(connection)
-        may_shed = self._is_overloaded and self._shed < (len(self._served) - 1) * _SHED_SHARE
-        if may_shed and connection in self._gathered:
-            self._shed += 1
-            return False
+            connection.is_gathered = True
+        if self._is_overloaded:
+            self._served.add(id(connection))
+            if connection.is_gathered and self._shed < (len(self._served) - 1) * _SHED_SHARE:
+                self._shed += 1
+                return False
         return True
 
     async def run(self) -> None:

@@ -4,12 +4,12 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
 from time import monotonic
-from typing import Any
+from typing import Any, NamedTuple
 
 from prometheus_client import CONTENT_TYPE_LATEST
 
@@ -25,6 +25,7 @@ from hedgerow.cluster.calls.transports import unbuffered
 from hedgerow.cluster.front import appetite
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import AT_FULL_COST, GUEST_BYTES, SIZES, Gate, Place
+from hedgerow.cluster.front.appetite import Appetite
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
@@ -52,6 +53,7 @@ from hedgerow.service.sizes import weigh
 from hedgerow.storage.copies import NotingLosses
 from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.storage.silence import probe
+from hedgerow.util import room
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload, spawn
 
@@ -60,22 +62,31 @@ _SMALL_BYTES = 16 << 10
 _QUICK: set[RequestClass] = {"ref", "write", "lookup"}
 _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 """Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
-_SECOND_GATES: dict[RequestClass, str] = {
-    "lookup": "answer",
-    "scan": "answer",
-    "listing": "comparison",
-    "ref": "comparison",
-    "write": "comparison",
-    "upload": "comparison",
-}
 _OWN_TROUBLE = OSError, MemoryError, ImportError
 """A lack of descriptors or memory, or a failing disk, even in a late import. Another node may well succeed."""
+_NOT_PACED = nullcontext()
 _LIFE_SECONDS = 0.2
 """Between signs of life. The first must come well within the client's `HASTY_SECONDS`."""
 _MAP_SECONDS = 0.5
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
 _PLAIN_PATHS = "/alive", "/health", "/ready", "/metrics"
+
+
+class _Route(NamedTuple):
+    name: str
+    """For metrics and logs."""
+    kind: type[Request[Any]] | None = None
+    is_operation: bool = False
+
+
+_OTHER = _Route("other")
+_PLAIN = _Route("other")
+_ROUTES = {
+    wire.PATH + name: _Route(name, kind, issubclass(kind, messages.Operation))
+    for name, kind in REQUESTS.items()
+} | {_STATUS_PATH: _Route(messages.Status.__name__), **dict.fromkeys(_PLAIN_PATHS, _PLAIN)}
+_MAY_LEAVE_A_MARK = messages.Protect, messages.CreateRef
 
 logger = logging.getLogger(__name__)
 
@@ -190,59 +201,60 @@ class Front:
         self._is_showing_life = False
 
     async def _answer(self, http: Exchange) -> None:
-        name = http.head.path.removeprefix(wire.PATH)
-        visit = Visit(
-            name if name in REQUESTS or name == messages.Status.__name__ else "other", self._me.name
-        )
-        self._slow.running.add(visit)
-        outcome = "its client had gone"
+        name, kind, is_operation = route = _ROUTES.get(http.head.path, _OTHER)
+        self._slow.running.add(visit := Visit(name, self._me.name))
+        began, outcome = visit.began, "its client had gone"
         try:
-            outcome = await self._answer_or_refuse(http, visit)
+            try:
+                if route is _PLAIN:
+                    await self._answer_plainly(http)
+                    outcome = "ok"
+                    return
+                self._working[http] = began, began
+                if len(self._working) > _CROWD or not self._is_showing_life:
+                    self._begin_to_show_life(http)
+                try:
+                    parts = await self._serve(http, visit, kind, is_operation)
+                except Unavailable:
+                    await self._refuse_if_admitted_asleep(http, visit)
+                    raise
+                finally:
+                    http.stops_if_lost = False
+                    del self._working[http]
+            except Exception as error:
+                outcome = await self._refuse(http, visit, error)
+                return
+            ready, size, place = monotonic(), sum(map(len, parts)), visit.place
+            self._metrics.count(name, "ok", ready - began, http.received_bytes, size)
+            if not self._gathering.keeps(http, is_operation, http.received_bytes, size):
+                http.keeps_alive = False
+            if place and size > JOINED_BYTES:
+                await self._transfers.send(http, place, parts)
+                visit.waited("sending", ready)
+            elif size > JOINED_BYTES or len(parts) > 1 or not http.send_now(parts[0]):
+                await self._send(http, visit, HTTPStatus.OK, parts)
+            outcome = "ok"
         finally:
             if visit.place:
                 visit.place.leave()
             self._slow.end(visit, outcome)
 
-    async def _answer_or_refuse(self, http: Exchange, visit: Visit) -> str:
-        name, began = visit.name, visit.began
-        try:
-            if http.head.path in _PLAIN_PATHS:
-                await self._answer_plainly(http)
-                return "ok"
-            self._working[http] = began, began
-            if self._is_crowded() and not self._is_cut_off:
-                http.show_life(is_crowded=True)  # The next may be too late to keep the client.
-            if not self._is_showing_life:
-                self._is_showing_life = True
-                spawn(self._show_life())
-            try:
-                parts = await self._serve(http, visit)
-            except Unavailable:
-                await self._refuse_if_admitted_asleep(http, visit)
-                raise
-            finally:
-                http.stops_if_lost = False
-                del self._working[http]
-        except HedgerowError as error:
-            failure = error
-        except Exception as error:
+    def _begin_to_show_life(self, http: Exchange) -> None:
+        if self._is_crowded() and not self._is_cut_off:
+            http.show_life(is_crowded=True)  # The next may be too late to keep the client.
+        if not self._is_showing_life:
+            self._is_showing_life = True
+            spawn(self._show_life())
+
+    async def _refuse(self, http: Exchange, visit: Visit, error: Exception) -> str:
+        """Returns the outcome."""
+        if not isinstance(error, HedgerowError):
             logger.exception("%s failed", http.head.path)
             kind = Unavailable if isinstance(error, _OWN_TROUBLE) else HedgerowError
-            failure = kind(f"{self._me.name} failed with {error!r}; its log has more")
-        else:
-            ready, size = monotonic(), sum(map(len, parts))
-            self._metrics.count(name, "ok", ready - began, http.received_bytes, size)
-            is_write = issubclass(REQUESTS.get(name, object), messages.Operation)
-            http.keeps_alive &= self._gathering.keeps(http, is_write, http.received_bytes, size)
-            if visit.place and size > JOINED_BYTES:
-                await self._transfers.send(http, visit.place, parts)
-                visit.waited("sending", ready)
-            else:
-                await self._send(http, visit, HTTPStatus.OK, parts)
-            return "ok"
-        refusal = Failure.of(failure)
-        self._metrics.count(name, refusal.error, monotonic() - began, http.received_bytes, 0)
-        await self._send(http, visit, _status(failure), [wire.encode(refusal, None)])
+            error = kind(f"{self._me.name} failed with {error!r}; its log has more")
+        refusal = Failure.of(error)
+        self._metrics.count(visit.name, refusal.error, monotonic() - visit.began, http.received_bytes, 0)
+        await self._send(http, visit, _status(error), [wire.encode(refusal, None)])
         return refusal.error
 
     async def _refuse_if_admitted_asleep(self, http: Exchange, visit: Visit) -> None:
@@ -250,7 +262,7 @@ class Front:
         if not (self._refs and (vigil := self._refs.vigil) and vigil.has_slept):
             return
         try:
-            await self._tokens_awake.caller(http.head.authorization.removeprefix("Bearer "))
+            await self._tokens_awake.caller(http.head.token)
         except Unauthorized:
             if vigil.has_run_none_since(visit.began):
                 raise
@@ -287,97 +299,84 @@ class Front:
             self._surveying = spawn(self._survey.lack(self._me, self._refs))
         return await asyncio.shield(self._surveying)
 
-    async def _serve(self, http: Exchange, visit: Visit) -> list[Bytes]:
-        path, size = http.head.path, http.head.size
-        if not path.startswith(wire.PATH) and re.match(r"/v\d+/", path):
+    async def _serve(
+        self, http: Exchange, visit: Visit, kind: type[Request[Any]] | None, is_operation: bool
+    ) -> list[Bytes]:
+        head = http.head
+        if not kind and not head.path.startswith(wire.PATH) and re.match(r"/v\d+/", head.path):
             raise InvalidInput(
                 f"{self._me.name} runs hedgerow {RELEASE}, and does not serve this client's release: "
                 "install the same one"
             )
-        is_operation = issubclass(REQUESTS.get(visit.name, object), messages.Operation)
-        secret = http.head.authorization.removeprefix("Bearer ")
-        caller = await self._tokens.caller(secret, calls_the_refs=is_operation)
+        caller = await self._tokens.caller(head.token, is_operation)
         visit.token = caller.token
-        if path == _STATUS_PATH:
+        if not kind and head.path == _STATUS_PATH:
             return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
-        http.header = await self._herald.answer(http.head.map)
-        kind = REQUESTS.get(visit.name)
-        if kind is None or size is None:
-            raise InvalidInput(f"{path!r:.80} is not a request, or came without its length")
+        if head.map:
+            http.header = await self._herald.answer(head.map)
+        if not kind or (size := head.size) is None:
+            raise InvalidInput(f"{head.path!r:.80} is not a request, or came without its length")
         if is_operation:
             caller.require("write")  # Before an upload is read.
         if size > kind.cost.most_bytes:
             raise InvalidInput(f"a request may have {kind.cost.most_bytes:,} bytes, not {size:,}")
+        gates = self._handed_over_gates if head.query and _is_handed_over(head.query) else self._gates
         if size <= _SMALL_BYTES:
-            request, data = wire.decode_request(await http.read(), kind)
+            request, data = wire.decode_request(http.read_now() or await http.read(), kind)
         else:
-            body = await self._receive(http, visit, kind, size)
+            body = await self._receive(http, visit, gates, kind, size)
             request, data = await offload(size, wire.decode_request, body, kind)
             del body  # Columns that have been expanded do not need it.
-        # Data may stand for far more than its size, as a dictionary's does.
-        size = max(size, await weigh(data)) if data and is_operation else size
-        request_class, cost_bytes = request.own_cost.of(size, len(data) if data else 0)
-        http.stops_if_lost = (request_class in _STOPPED and not is_operation) or kind is messages.TryMerge
-        await self._admit(http, visit, request_class, cost_bytes + request.answer_bytes)
-        caller_waits.set(lambda: http.is_open)
+        rows = 0 if data is None else len(data)
+        if is_operation and data:  # It may stand for far more than its size, as a dictionary does.
+            size = max(size, await weigh(data))
+        request_class, cost_bytes = request.own_cost.of(size, rows)
+        http.stops_if_lost = kind is messages.TryMerge or (not is_operation and request_class in _STOPPED)
+        place = _place_at(gates[request_class], visit, cost_bytes + request.answer_bytes)
+        if not place.held:
+            await _wait_at_gate(visit, place, request_class)
+        if not http.is_open:
+            raise Unavailable("the client has stopped waiting")
+        caller_waits.set(http.client_waits)
         if request_class == "scan":
             await pace.give_way()
-        with pace if request_class in _QUICK else nullcontext(), self._appetite(http, visit, request_class):
-            here = partial(serve, self._ready(), self._coordinator, caller, request, data)
-            if http.head.query and (trial := ON_TRIAL.fullmatch(http.head.query)):
-                answer, table = await briefly(here, int(trial[1]))
-            else:
-                answer, table = await here_or_by_deputy(
-                    here,
-                    lambda: http.head.query != HANDED_OVER and self._deputy.exists(),
-                    partial(self._deputy.serve, secret, request, data),
-                )
-        if _must_leave_a_mark(request) and not (engine := self._ready()).role:
+        here = partial(serve, self.engine or self._ready(), self._coordinator, caller, request, data)
+        hunger = (
+            Appetite(visit, place.weight, gates, request_class) if request_class in appetite.CLASSES else None
+        )
+        room.keeper.set(hunger)
+        try:
+            with pace if request_class in _QUICK else _NOT_PACED:
+                if head.query and (trial := ON_TRIAL.fullmatch(head.query)):
+                    answer, table = await briefly(here, int(trial[1]))
+                else:
+                    answer, table = await here_or_by_deputy(
+                        here,
+                        bool if head.query == HANDED_OVER else self._deputy.exists,
+                        partial(self._deputy.serve, head.token, request, data),
+                    )
+        finally:
+            if hunger:
+                room.keeper.set(None)
+                hunger.end()
+        if kind in _MAY_LEAVE_A_MARK and _must_leave_a_mark(request) and not (engine := self._ready()).role:
             await identity.stamp(engine.refs, engine.objects, engine.store)
         if table is None:
             return [wire.encode(answer, None)]
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
 
-    def _gates_for(self, http: Exchange) -> dict[str, Gate]:
-        is_handed_over = (query := http.head.query) and (query == HANDED_OVER or ON_TRIAL.fullmatch(query))
-        return self._handed_over_gates if is_handed_over else self._gates
-
-    def _appetite(
-        self, http: Exchange, visit: Visit, request_class: RequestClass
-    ) -> AbstractContextManager[None]:
-        if not (name := _SECOND_GATES.get(request_class)):
-            return nullcontext()
-        gate = self._gates_for(http)[name]
-        return appetite.Appetite(visit, gate, keeps_all=name == "answer", moves=request_class == "lookup")
-
-    async def _receive(self, http: Exchange, visit: Visit, kind: type[Request[Any]], size: int) -> Bytes:
-        place = await self._admit(http, visit, *kind.cost.of(size))
+    async def _receive(
+        self, http: Exchange, visit: Visit, gates: dict[str, Gate], kind: type[Request[Any]], size: int
+    ) -> Bytes:
+        request_class, cost_bytes = kind.cost.of(size)
+        if not (place := _place_at(gates[request_class], visit, cost_bytes)).held:
+            await _wait_at_gate(visit, place, request_class)
+        if not http.is_open:
+            raise Unavailable("the client has stopped waiting")
         began = monotonic()
         body = await self._transfers.receive(http, place, size)
         visit.waited("receiving", began)
         return body
-
-    async def _admit(
-        self, http: Exchange, visit: Visit, request_class: RequestClass, cost_bytes: int
-    ) -> Place:
-        """A request that was admitted to be read is admitted again, if it then proves to need more."""
-        gate, former = self._gates_for(http)[request_class], visit.place
-        weight = gate.weight(cost_bytes)
-        needed = cost_bytes if former and former.room in AT_FULL_COST else weight
-        if former and former.gate is gate and needed <= 2 * former.held:
-            former.keep(needed)
-            place = former
-        else:
-            place = visit.place = Place(gate, visit.token, weight, cost_bytes)
-            if former:
-                former.leave()
-            if not gate.admit_now(place):
-                began = monotonic()
-                await gate.admit(place, is_back=bool(former and former.gate is gate))
-                visit.waited(f"gate of {request_class}s", began)
-        if not http.is_open:
-            raise Unavailable("the client has stopped waiting")
-        return place
 
     def _ready(self) -> Engine:
         if self.engine is None:
@@ -387,7 +386,33 @@ class Front:
 
 def _gates() -> dict[str, Gate]:
     first: dict[str, Gate] = {name: Gate(*size, GUEST_BYTES.get(name, 0)) for name, size in SIZES.items()}
-    return first | {name: Gate(*appetite.SIZE) for name in _SECOND_GATES.values()}
+    return first | {name: Gate(*appetite.SIZE) for name in appetite.GATE_NAMES}
+
+
+def _is_handed_over(query: str) -> bool:
+    return query == HANDED_OVER or bool(ON_TRIAL.fullmatch(query))
+
+
+def _place_at(gate: Gate, visit: Visit, cost_bytes: int) -> Place:
+    """It holds nothing if it must wait. A request that was admitted to be read may then prove to need more."""
+    weight = gate.weight(cost_bytes)
+    if (former := visit.place) and former.gate is gate:
+        needed = cost_bytes if former.room in AT_FULL_COST else weight
+        if needed <= 2 * former.held:
+            former.keep(needed)
+            return former
+    place = visit.place = Place(gate, visit.token, weight, cost_bytes)
+    if former:
+        place.is_back = former.gate is gate
+        former.leave()
+    gate.admit_now(place)
+    return place
+
+
+async def _wait_at_gate(visit: Visit, place: Place, request_class: RequestClass) -> None:
+    began = monotonic()
+    await place.gate.admit(place, place.is_back)
+    visit.waited(f"gate of {request_class}s", began)
 
 
 def _must_leave_a_mark(request: Request[Any]) -> bool:
