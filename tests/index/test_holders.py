@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import batches, hearing
+from hedgerow.cluster.indexing import beat, hearing
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import claim_addresses
 from hedgerow.index import crowds, table
@@ -29,7 +29,9 @@ def test_a_write_asks_one_copy_and_nothing_is_fetched(simulate, zones):
 
 def keep_a_beat(monkeypatch):
     """As if the cluster were busy."""
-    monkeypatch.setattr(batches, "_BEAT_SECONDS", 1)
+    monkeypatch.setattr(beat, "_BEAT_SECONDS", 1)
+    monkeypatch.setattr(beat, "_BUSY_RATE", 1)
+    monkeypatch.setattr(beat, "_LONGEST_SECONDS", 0.05)
 
 
 def test_in_a_busy_cluster_writes_share_their_messages(simulate, monkeypatch):
@@ -48,16 +50,42 @@ def test_in_a_busy_cluster_writes_share_their_messages(simulate, monkeypatch):
     simulate(story)
 
 
-def test_held_claims_leave_before_their_question_or_in_time_without_one(simulate, monkeypatch):
+def test_held_claims_come_with_their_question_or_in_time_without_one(simulate, monkeypatch):
     async def story(network):
         keep_a_beat(monkeypatch)
         await network.work([front := network.front()])
+        await asyncio.sleep(0.31)
         network.sent.clear()
         await network.write(front, list(range(100)))
         assert network.sent["rivals"] == 2  # No shard had to ask for them.
         await network.write(front, list(range(50, 150)), dies=True)
-        assert network.sent["announce"] == 4
+        assert network.sent["announce"] == 0
         await network.write(network.front(), list(range(100, 200)))
+        assert network.fetches == 0
+
+    simulate(story)
+
+
+def test_a_busy_front_keeps_to_the_first_holders_through_a_stall_but_leaves_a_slow_one(simulate, monkeypatch):
+    async def story(network):
+        def asked():
+            return {name for name in network.servers if network.holding(name).feed.wanted > before}
+
+        keep_a_beat(monkeypatch)
+        working = asyncio.create_task(network.work([network.front(), network.front()] * 3, 80))
+        await asyncio.sleep(1)
+        before, firsts = len(network.log), {it.holders[0] for it in network.map.index}
+        network.delays[slow := min(firsts)] = 0.2
+        await asyncio.sleep(0.1)
+        network.delays.clear()
+        await asyncio.sleep(1)
+        assert asked() == firsts
+        network.delays[slow] = 0.2
+        await asyncio.sleep(1)
+        before, network.slowest = len(network.log), 0
+        await asyncio.sleep(0.3)
+        assert slow not in asked() and network.slowest < 0.15
+        await working
         assert network.fetches == 0
 
     simulate(story)

@@ -1,5 +1,6 @@
 """Where a shard gets the log's entries, and their claims."""
 
+import struct
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import Protocol
@@ -7,11 +8,12 @@ from typing import Protocol
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import SLOTS
 from hedgerow.format.segment import CLAIM, Segment
-from hedgerow.index.slots import ALL, Slots, stretches
+from hedgerow.index.slots import Slots, stretches
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_until_failure
 
 _FETCHES_AT_ONCE = 256
+_SLOT_END = struct.Struct("<I4x")
 
 
 class Log(Protocol):
@@ -38,11 +40,11 @@ class Feed:
 
     async def claims(self, segment: Segment, slots: Slots) -> Bytes:
         """A segment's packed claims in these slots. The index has no other source."""
-        slicer, held = Slicer(segment), stretches(slots)
-        if not slicer.spans(slots):
+        if not count_in(segment, slots):
             return b""
+        held = stretches(slots)
         packed = await self.log.packed_claims(segment, range(held[0].start, held[-1].stop))
-        return packed if slots == ALL else b"".join(slicer.parts(packed, slots, held[0].start))
+        return in_slots(segment, packed, slots, held[0].start)
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
         """The claims of these segments, or of those before the first that fails, so that retries get further.
@@ -75,22 +77,24 @@ class Feed:
         return False
 
 
-class Slicer:
-    """Divides a segment's packed claims by slot."""
+def count_in(segment: Segment, slots: Slots) -> int:
+    """How many of its claims are in these slots."""
+    size = 0
+    for each in stretches(slots):
+        size += _start(segment, each.stop) - _start(segment, each.start)
+    return size // CLAIM.itemsize
 
-    def __init__(self, segment: Segment) -> None:
-        self._segment = segment
-        self._bounds = segment.slot_bounds()
 
-    def spans(self, slots: Slots) -> list[tuple[int, int]]:
-        """Where the claims in these slots start and stop, if there are any."""
-        spans = ((self._bounds[each.start], self._bounds[each.stop]) for each in stretches(slots))
-        return [(start, stop) for start, stop in spans if start < stop]
+def in_slots(segment: Segment, packed: Bytes, slots: Slots, first_slot: int = 0) -> Bytes:
+    """Its packed claims in these slots, out of those from `first_slot` on."""
+    view, offset = memoryview(packed), _start(segment, first_slot)
+    parts = [
+        view[_start(segment, it.start) - offset : _start(segment, it.stop) - offset]
+        for it in stretches(slots)
+    ]
+    return parts[0] if len(parts) == 1 else b"".join(parts)
 
-    def count(self, slots: Slots) -> int:
-        return sum(stop - start for start, stop in self.spans(slots)) // CLAIM.itemsize
 
-    def parts(self, packed: Bytes, slots: Slots, first_slot: int = 0) -> list[memoryview]:
-        """Those in these slots, out of the claims from `first_slot` on."""
-        view, offset = memoryview(packed), self._bounds[first_slot]
-        return [view[start - offset : stop - offset] for start, stop in self.spans(slots)]
+def _start(segment: Segment, slot: int) -> int:
+    """One of its `slot_bounds`."""
+    return _SLOT_END.unpack_from(segment.slots, _SLOT_END.size * (slot - 1))[0] if slot else 0

@@ -2,7 +2,9 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import TypeAlias
 
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Matches
@@ -12,6 +14,17 @@ from hedgerow.storage.objects import Bytes
 Matter: TypeAlias = Callable[[I64], Awaitable[Mask]]
 """Says in which of some segments the caller needs to know the matches."""
 NO_MATCHES = Matches.unpack(b"")
+is_patient = ContextVar("is_patient", default=False)
+
+
+@contextmanager
+def patiently() -> Iterator[None]:
+    """The probes within may wait for a busy cluster's next round, as suits a write that asks only once."""
+    token = is_patient.set(True)
+    try:
+        yield
+    finally:
+        is_patient.reset(token)
 
 
 class Index(ABC):

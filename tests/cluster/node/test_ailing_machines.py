@@ -69,7 +69,7 @@ def asked_of(behaviours, times):
         method = SimpleNamespace(call=call, start=lambda *args: asyncio.create_task(call(*args)), answer=str)
         part = Part(1, tuple(SimpleNamespace(name=name) for name in behaviours))
         for _ in range(times):
-            assert await holders.ask(method, [Ask(part, "plain", lambda: "in full")]) == ["answer"]
+            assert await holders.ask(method, [Ask(part, lambda _: "plain", lambda: "in full")]) == ["answer"]
 
     with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
         runner.run(main())

@@ -1,7 +1,7 @@
 """The index in a cluster. Its slots are divided into shares, and the map gives each share three holders.
 
-in a front    client -> division -> batches -> holders
-in `index`    server -> holding -> hearing, helping, copying, folders
+in a front    client -> division -> rounds -> announcing, beat, holders
+in `index`    server -> holding -> answering, hearing, helping, copying, folders
 in `home`     home; warden, which changes the map by the rules of `map.shares`
 """
 

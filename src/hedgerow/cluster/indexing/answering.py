@@ -1,69 +1,131 @@
-"""How a holder answers questions."""
+"""How a holder answers. The questions that wait for the log are answered together, after each round of its shard."""
 
 import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from hedgerow.cluster.indexing.hearing import HearingFeed
-from hedgerow.cluster.indexing.protocol import Answers, Crowd, Found, Probe, Questions, Rivals
+from hedgerow.cluster.indexing.protocol import Answers, Crowd, Found, Questions, Rivals
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import Claims, Matches
+from hedgerow.format.claims import Claims
 from hedgerow.format.segment import CLAIM
 from hedgerow.index.shard import Shard, Written
 from hedgerow.storage.objects import Absent
-from hedgerow.util.tasks import offload
+from hedgerow.util.tasks import offload, spawn
 
 MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
 _WAIT_SECONDS = 5
 
 
+class _Message(NamedTuple):
+    asked: Questions
+    upto: int
+    written: list[Written]
+    deadline: float
+    answers: asyncio.Future[Answers]
+
+
 class Answerer:
     def __init__(self, feed: HearingFeed, shard: Shard) -> None:
-        self.feed, self.shard = feed, shard
+        self._feed, self._shard = feed, shard
+        self._loop = asyncio.get_running_loop()
+        self._waiting: list[_Message] = []
+        """For the shard to reach them, the oldest first."""
 
     async def answer(self, asked: Questions) -> Answers:
-        upto = max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
-        self._admit(upto)
+        self._feed.hear(asked.announced)
+        self._admit(upto := max([it.upto for it in asked.rivals] + [it.upto for it in asked.probes]))
         written = [self._written(each) for each in asked.rivals]
-        await self._reach(upto)
-        met, found = await self.shard.answer(upto, written, [each.claims() for each in asked.probes])
-        return Answers(
-            met, [it and await _encode(it, probe) for it, probe in zip(found, asked.probes, strict=True)]
+        message = _Message(
+            asked, upto, written, self._loop.time() + _WAIT_SECONDS, self._loop.create_future()
         )
+        if upto <= self._shard.position:
+            return (await self._look_up([message]))[0]
+        if not self._waiting:
+            spawn(self._run_rounds())
+        self._waiting.append(message)
+        return await message.answers
+
+    async def crowd(self, asked: Crowd) -> Found:
+        self._admit((probe := asked.probe).upto)
+        try:
+            async with asyncio.timeout(_WAIT_SECONDS):
+                await self._shard.reach(probe.upto)
+        except TimeoutError:
+            raise _slow(probe.upto) from None
+        left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
+        found = await self._shard.crowd(probe.claims(), probe.upto, left_out)
+        return await offload(found.addresses.nbytes, Found.of, found, probe.exact)
+
+    def _admit(self, upto: int) -> None:
+        self._feed.hurry(upto)
+        if upto - self._shard.position > MAX_LAG:
+            raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
 
     def _written(self, asked: Rivals) -> Written:
         segment = asked.segment
-        self.feed.learn(asked.number, segment)
-        if asked.claims is not None:
-            self.feed.hear({segment.object: asked.claims})
-        if (packed := self.feed.heard(segment)) is None:
+        self._feed.learn(asked.number, segment)
+        if (packed := self._feed.heard(segment)) is None:
             raise Absent("it has not heard those claims")
         stored = np.frombuffer(packed, CLAIM)
         return Written(
             segment.object, Claims(stored["key"], stored["detail"], segment.claims_ids), asked.upto
         )
 
-    async def crowd(self, asked: Crowd) -> Found:
-        self._admit((probe := asked.probe).upto)
-        await self._reach(probe.upto)
-        left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
-        return await _encode(await self.shard.crowd(probe.claims(), probe.upto, left_out), probe)
+    async def _run_rounds(self) -> None:
+        """It runs for just as long as any message waits."""
+        while self._waiting:
+            failure, reached, nearest = None, 0, min([it.upto for it in self._waiting])
+            try:
+                async with asyncio.timeout_at(self._waiting[0].deadline):
+                    await self._shard.reach(nearest)
+                reached = nearest
+            except TimeoutError:
+                pass
+            except Exception as error:
+                failure = error
+            waited = [it for it in self._waiting if not it.answers.done()]
+            self._waiting, ready, reached, now = [], [], max(reached, self._shard.position), self._loop.time()
+            for message in waited:
+                if message.upto <= reached:
+                    ready.append(message)
+                elif failure or now >= message.deadline:
+                    message.answers.set_exception(failure or _slow(message.upto))
+                else:
+                    self._waiting.append(message)
+            if ready:
+                spawn(self._answer(ready))
 
-    def _admit(self, upto: int) -> None:
-        self.feed.hurry(upto)
-        if upto - self.shard.position > MAX_LAG:
-            raise Unavailable(f"the index is catching up: at segment {self.shard.position} of {upto}")
-
-    async def _reach(self, upto: int) -> None:
-        if upto <= self.shard.position:
-            return
+    async def _answer(self, messages: Sequence[_Message]) -> None:
         try:
-            async with asyncio.timeout(_WAIT_SECONDS):
-                await self.shard.reach(upto)
-        except TimeoutError:
-            raise Unavailable(f"the index is slow to reach segment {upto}") from None
+            for message, answers in zip(messages, await self._look_up(messages), strict=True):
+                if not message.answers.done():
+                    message.answers.set_result(answers)
+        except Exception as error:
+            for message in messages:
+                if not message.answers.done():
+                    message.answers.set_exception(error)
+
+    async def _look_up(self, messages: Sequence[_Message]) -> list[Answers]:
+        written = [each for it in messages for each in it.written]
+        probes = [each.claims() for it in messages for each in it.asked.probes]
+        met, found = await self._shard.answer(max([it.upto for it in messages]), written, probes)
+
+        def encode() -> list[Found | None]:
+            return [it and Found.of(it, probe.exact) for it, probe in zip(found, probes, strict=True)]
+
+        rivals, matches = (
+            iter(met),
+            iter(await offload(sum([it.addresses.nbytes for it in found if it]), encode)),
+        )
+        return [
+            Answers([next(rivals) for _ in it.written], [next(matches) for _ in it.asked.probes])
+            for it in messages
+        ]
 
 
-async def _encode(found: Matches, asked: Probe) -> Found:
-    return await offload(found.addresses.nbytes, Found.of, found, asked.exact)
+def _slow(upto: int) -> Unavailable:
+    return Unavailable(f"the index is slow to reach segment {upto}")

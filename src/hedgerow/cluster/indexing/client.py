@@ -6,17 +6,18 @@ import math
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from contextvars import Context
-from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import protocol
-from hedgerow.cluster.indexing.batches import Beat
+from hedgerow.cluster.indexing.announcing import Announcer
+from hedgerow.cluster.indexing.beat import Beat
 from hedgerow.cluster.indexing.division import Division
 from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Part
+from hedgerow.cluster.indexing.rounds import Rounds
 from hedgerow.cluster.map.record import Map, Share
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches
@@ -38,8 +39,9 @@ class ClusterIndex(Index):
     def __init__(self, peers: Peers, incarnation: str) -> None:
         self._peers, self._live, self._incarnation = peers, peers.live, incarnation
         self._holders = Holders(peers)
-        beat = Beat(lambda: sum(len(it.holders) for it in self._live.map.index))
-        self._divided = partial(Division, peers, self._holders, incarnation=incarnation, beat=beat)
+        self._announcer = Announcer(peers)
+        self._beat = Beat(lambda: sum(len(it.holders) for it in self._live.map.index))
+        self._now = asyncio.get_running_loop().time
         self._division = self._live.derived(self._follow)
         self._tested: tuple[Share, ...] = ()
         """For one of `copies`, the holders of them all."""
@@ -52,6 +54,10 @@ class ClusterIndex(Index):
         nodes = [node for node in self._live.nodes.values() if node.index]
         Context().run(spawn, protocol.HELD.each(self._peers, nodes, None))
         return self._divided(protocol.parts(self._live))
+
+    def _divided(self, parts: list[Part]) -> Division:
+        rounds = Rounds(parts, self._peers, self._incarnation, self._holders, self._announcer, self._beat)
+        return Division(self._peers, self._incarnation, parts, rounds)
 
     def copies(self) -> Mapping[str, Index]:
         parts, found = self._division().parts, dict[str, Index]()
@@ -90,13 +96,15 @@ class ClusterIndex(Index):
 
         if age_seconds > _LACKING_FRESH_SECONDS:
             return await ask()
-        if (now := asyncio.get_running_loop().time()) > self._lacking_asked_at + _LACKING_FRESH_SECONDS:
+        if (now := self._now()) > self._lacking_asked_at + _LACKING_FRESH_SECONDS:
             self._lacking_asked_at = now
             await asyncio.wait([spawn(refresh())], timeout=_LACKING_WAIT_SECONDS)
         return self._lacking
 
     def announce(self, segment: Segment, data: Bytes) -> None:
-        self._division().announce(segment, data)
+        self._division()  # After a change of the map, this opens the new holders' connections.
+        self._beat.note_announced(segment.object, now := self._now())
+        self._announcer.announce(segment, data, self._beat.seconds(now))
 
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
         return await self._ask(lambda it: it.met(number, segment, claims, upto))

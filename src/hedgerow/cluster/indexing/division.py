@@ -7,15 +7,13 @@ from typing import NamedTuple
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import protocol
-from hedgerow.cluster.indexing.batches import Batches, Beat
-from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Crowd, Found, Part, Probe, Rivals
+from hedgerow.cluster.indexing.rounds import Rounds
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches, divide, unsqueeze_matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.slots import ALL, members
 from hedgerow.storage.hedging import first_answer
-from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, offload
 
 _CROWD_HEDGE_SECONDS = 1.5
@@ -34,14 +32,12 @@ class _Portion(NamedTuple):
 
 
 class Division:
-    def __init__(
-        self, peers: Peers, holders: Holders, parts: list[Part], incarnation: str, beat: Beat
-    ) -> None:
+    def __init__(self, peers: Peers, incarnation: str, parts: list[Part], rounds: Rounds) -> None:
         if sum(part.slots for part in parts) != ALL:
             raise Unavailable("the cluster's map does not place all of the index")
         self._peers, self._incarnation = peers, incarnation
         self.parts = parts
-        self._batches = Batches(peers, holders, parts, incarnation, beat)
+        self._rounds = rounds
         owners = {slot: at for at, part in enumerate(parts) for slot in members(part.slots)}
         self._owners = bytes(owners[slot] for slot in range(SLOTS))
         """For each slot, the position of its part."""
@@ -55,18 +51,14 @@ class Division:
             )
         )
 
-    def announce(self, segment: Segment, data: Bytes) -> None:
-        """Send the claims while the segment is being stored, so that no later write waits for them."""
-        self._batches.announce(segment, data)
-
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
-        answers = await self._batches.rivals(Rivals(upto, number, segment), claims)
+        answers = await self._rounds.rivals(Rivals(upto, number, segment), claims)
         return None if None in answers else sorted({met for each in answers for met in each or ()})
 
     async def matches(self, claims: Claims, upto: int) -> Matches | None:
         found = []
         for step in self._divide(claims, upto):
-            answers = await self._batches.probes([(it.part, it.probe) for it in step])
+            answers = await self._rounds.probes([(it.part, it.probe) for it in step])
             for portion, answer in zip(step, answers, strict=True):
                 if answer is None:
                     return None

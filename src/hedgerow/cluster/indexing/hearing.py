@@ -11,7 +11,7 @@ from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import unsqueeze
 from hedgerow.format.segment import Segment
-from hedgerow.index.feed import Feed, Log, Slicer
+from hedgerow.index.feed import Feed, Log, count_in
 from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, map_limited
@@ -28,7 +28,7 @@ _IDLE_GRACE_SECONDS = 1
 _GRACE_SEGMENTS = 2 * BLOCK
 """Claims that this many segments have overtaken were lost, however lately their entry was read."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
-_LONGEST_PAUSE_SECONDS = 0.01
+_LONGEST_PAUSE_SECONDS = 0.02
 
 
 class HearingFeed(Feed):
@@ -59,7 +59,8 @@ class HearingFeed(Feed):
     def hear(self, announced: Mapping[str, bytes]) -> None:
         for name, claims in announced.items():
             _keep(self._passed if self._passed.get(name) else self._heard, name, claims)
-        self._news.set()
+        if announced:
+            self._news.set()
 
     def learn(self, number: int, segment: Segment | None) -> None:
         if self._first <= number < self._first + _KNOWN_ENTRIES and number not in self._known:
@@ -144,7 +145,7 @@ class HearingFeed(Feed):
             return found
 
     def _packed(self, segment: Segment, squeezed: bytes | None) -> Bytes | None:
-        if not (count := Slicer(segment).count(self._slots)):
+        if not (count := count_in(segment, self._slots)):
             return b""
         return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
 

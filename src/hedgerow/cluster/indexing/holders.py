@@ -23,13 +23,18 @@ Answer = TypeVar("Answer")
 _HEDGE_SECONDS = 0.35
 _MARGIN_SECONDS = 0.01
 """A later holder must be this much quicker. One that is asked about every segment need not read the log."""
+_SLOW_SECONDS, _SLOW_BEATS = 0.05, 2
+"""An answer is slow if it takes more than their sum."""
+_SHUNNED_SECONDS = 8
+"""In a busy cluster the later holders hear in bulk, and would have to catch up. So a front leaves a holder only for
+this long after a failure, a long stall, or slow answers that outlasted a short one."""
 _FAILURE_SECONDS = 1
 
 
 class Ask(NamedTuple, Generic[Request]):
     part: Part
-    request: Request
-    in_full: Callable[[], Request] | None = None
+    request_for: Callable[[Node], Request]
+    in_full: Callable[[], Request]
     """The request for a shard that has heard no announcement."""
 
 
@@ -41,47 +46,57 @@ class Holders:
         self._now = asyncio.get_running_loop().time
         self._hedging = Hedging()
         self._delays = defaultdict[str, Delay](Delay)
+        self._slow_since: dict[str, float] = {}
+        """When each holder gave the first of its latest answers, if those were all slow."""
+        self._shunned_until: dict[str, float] = {}
 
-    def in_order(self, part: Part) -> Sequence[Node]:
+    def in_order(self, part: Part, beat_seconds: float = 0) -> Sequence[Node]:
         """The one that has lately been quickest comes first."""
         now = self._now()
+        if self._expected(part.holders[0], now, beat_seconds) <= _MARGIN_SECONDS:
+            return part.holders
         costs = [
-            (self._expected(node, now) + at * _MARGIN_SECONDS, at) for at, node in enumerate(part.holders)
+            (self._expected(node, now, beat_seconds) + at * _MARGIN_SECONDS, at)
+            for at, node in enumerate(part.holders)
         ]
         return [part.holders[at] for _, at in sorted(costs)]
 
-    async def ask(self, method: Frequent[Request, Answer], asks: Sequence[Ask[Request]]) -> list[Answer]:
-        """While all goes well, it needs no task and one timer."""
+    async def ask(
+        self, method: Frequent[Request, Answer], asks: Sequence[Ask[Request]], beat_seconds: float = 0
+    ) -> list[Answer]:
+        """While all goes well, it needs no task and one timer. A holder may wait a beat for other fronts' claims."""
         if not asks:
             return []
-        began, orders = self._now(), [self.in_order(each.part) for each in asks]
+        began, orders = self._now(), [self.in_order(each.part, beat_seconds) for each in asks]
+        patience = _HEDGE_SECONDS + beat_seconds
         calls = [
-            self._start(method, nodes[0], each.request) for nodes, each in zip(orders, asks, strict=True)
+            self._start(method, nodes[0], each, beat_seconds)
+            for nodes, each in zip(orders, asks, strict=True)
         ]
         try:
-            await asyncio.wait(calls, timeout=_HEDGE_SECONDS, return_when=asyncio.FIRST_EXCEPTION)
+            await asyncio.wait(calls, timeout=patience, return_when=asyncio.FIRST_EXCEPTION)
             if all(call.done() and not call.exception() for call in calls):
                 return [method.answer(call.result()) for call in calls]
-            left = max(began + _HEDGE_SECONDS - self._now(), 0)
+            left = max(began + patience - self._now(), 0)
             races = [spawn(self._race(method, *each, left)) for each in zip(asks, orders, calls, strict=True)]
             try:
                 return await asyncio.gather(*races)
             finally:
                 abandon(races)
         finally:
-            self._hedging.note(self._now() - began >= _HEDGE_SECONDS)
+            self._hedging.note(self._now() - began >= patience)
             abandon(calls)
 
     def _start(
-        self, method: Frequent[Request, Answer], node: Node, request: Request
+        self, method: Frequent[Request, Answer], node: Node, ask: Ask[Request], beat_seconds: float = 0
     ) -> asyncio.Future[bytes]:
         try:
-            call = method.start(self._peers, node, request)
+            call = method.start(self._peers, node, ask.request_for(node))
         except Unavailable as error:
             call = asyncio.get_running_loop().create_future()
             call.set_exception(error)
         self._delays[node.name].begin(began := self._now())
-        call.add_done_callback(partial(self._note, node, began))
+        call.add_done_callback(partial(self._note, node, began, beat_seconds))
         return call
 
     async def _race(
@@ -95,8 +110,8 @@ class Holders:
         async def answer_of(node: Node, started: asyncio.Future[bytes] | None = None) -> Answer:
             """Claims cost a shard more than the question, so only one that lacks them is sent them."""
             with suppress(Absent):
-                return method.answer(await (started or self._start(method, node, ask.request)))
-            return await method.call(self._peers, node, ask.in_full() if ask.in_full else ask.request)
+                return method.answer(await (started or self._start(method, node, ask)))
+            return await method.call(self._peers, node, ask.in_full())
 
         async def others() -> Answer:
             return await first_answer([partial(answer_of, node) for node in nodes[1:]], _HEDGE_SECONDS)
@@ -106,13 +121,21 @@ class Holders:
             return await first()
         return await first_answer([first, others], self._hedging.delay(seconds_left))
 
-    def _expected(self, node: Node, now: float) -> float:
-        seconds = self._delays[node.name].expected(now)
+    def _expected(self, node: Node, now: float, beat_seconds: float) -> float:
+        seconds = (delay := self._delays[node.name]).expected(now)
+        if beat_seconds and seconds < _HEDGE_SECONDS + beat_seconds:
+            seconds = delay.remembered(now) if now < self._shunned_until.get(node.name, 0) else 0
         if not self._peers.is_suspect(node, None):
             return seconds
         return math.inf if self._peers.is_suspect(node, "index") else max(seconds, _HEDGE_SECONDS)
 
-    def _note(self, node: Node, began: float, call: asyncio.Future[bytes]) -> None:
+    def _note(self, node: Node, began: float, beat_seconds: float, call: asyncio.Future[bytes]) -> None:
         now, failure = self._now(), None if call.cancelled() else call.exception()
         seconds = _FAILURE_SECONDS if failure and not isinstance(failure, Absent) else now - began
         self._delays[node.name].end(now, seconds, is_peak=True)
+        if seconds <= _SLOW_SECONDS + _SLOW_BEATS * beat_seconds:
+            self._slow_since.pop(node.name, None)
+            return
+        is_one_stall = began < self._slow_since.setdefault(node.name, now)
+        if not (beat_seconds and is_one_stall and seconds < _HEDGE_SECONDS + beat_seconds):
+            self._shunned_until[node.name] = now + _SHUNNED_SECONDS

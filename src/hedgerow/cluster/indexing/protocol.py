@@ -49,13 +49,14 @@ class Part(NamedTuple):
 
 
 def parts(live: LiveMap) -> list[Part]:
-    """A zone that has a whole copy asks that first. All others ask the same holders, and the rest follow in bulk."""
+    return [Part(it.slots, tuple(map(live.node, it.holders))) for it in live.map.index]
+
+
+def nearest_first(live: LiveMap, part: Part) -> Part:
+    """While the cluster is quiet, a zone that has a whole copy asks that first."""
     is_whole = all(live.me.zone in {live.node(id).zone for id in it.holders} for it in live.map.index)
     zone = live.me.zone if is_whole else None
-    return [
-        Part(it.slots, tuple(sorted(map(live.node, it.holders), key=lambda node: node.zone != zone)))
-        for it in live.map.index
-    ]
+    return Part(part.slots, tuple(sorted(part.holders, key=lambda node: node.zone != zone)))
 
 
 def words_producer(segment: Segment) -> str | None:
@@ -74,8 +75,7 @@ class Rivals(Struct, array_like=True, gc=False):
     """How far the shard must have read."""
     number: int
     segment: Segment
-    claims: bytes | None = None
-    """Squeezed. Without them, a shard that has not heard them raises `Absent`."""
+    """A shard that has not heard its claims raises `Absent`."""
 
 
 class Probe(Struct, array_like=True, gc=False):
@@ -98,8 +98,10 @@ class Addressed(Struct, array_like=True, gc=False):
 class Questions(Addressed, array_like=True, gc=False):
     rivals: list[Rivals]
     probes: list[Probe]
-    voters_term: int = 0
+    voters_term: int
     """That of the caller's map. A holder that runs a stale store has the same incarnation, but another log."""
+    announced: dict[str, bytes]
+    """As in an `Announcement`."""
 
 
 class Crowd(Addressed, array_like=True, gc=False):

@@ -17,6 +17,7 @@ from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.derivations import Derivation
+from hedgerow.index.interface import patiently
 
 
 @dataclass(frozen=True)
@@ -48,7 +49,8 @@ class Reading:
         """
         engine, target = self.draft.engine, self.draft.target
         version = target if self.has_same_rows else self.version
-        then = now = await lookup.require_rows(engine, version, intake.columns["id"], intake.claims)
+        with patiently():
+            then = now = await lookup.require_rows(engine, version, intake.columns["id"], intake.claims)
         if self.has_same_rows and not self.inputs:
             return now
         remain = np.ones(len(then), bool)

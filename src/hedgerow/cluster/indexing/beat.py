@@ -1,0 +1,55 @@
+"""How long a front gathers what it has for the index. See `journal/the-index-by-rounds.md`."""
+
+import math
+from collections.abc import Callable
+
+from hedgerow.util.tasks import Cache
+
+_BEAT_SECONDS = 1.2e-6
+"""For each announcement that the cluster's holders hear in a second: 43 ms at 3,000 writes and twelve holders."""
+_STAGING_SHARE = 0.25
+"""Of the time that writes take to be stored and logged. Under overload that is long, and a longer beat hardly shows."""
+_SHORTEST_SECONDS, _LONGEST_SECONDS = 0.003, 0.1
+_BUSY_RATE, _BUSY_WRITES = 200, 32
+"""A cluster is busy from so many segments a second, or with so many being stored and logged at once."""
+_SAMPLE_SECONDS = 0.25
+_STALE_SECONDS = 2
+_HALF_LIFE_SECONDS = 0.5
+_NEWS_WEIGHT = 0.1
+_REMEMBERED = 4096
+
+
+class Beat:
+    """The least time between a front's rounds. The numbers of its own segments show how busy the cluster is."""
+
+    def __init__(self, holders: Callable[[], int]) -> None:
+        self._holders = holders
+        self._announced_at: Cache[float] = Cache(_REMEMBERED)
+        self._number = 0
+        self._noted_at = -math.inf
+        self._seconds = self._staging_seconds = self._rate = 0.0
+
+    def note_announced(self, object: str, now: float) -> None:
+        self._announced_at.put(object, now, 1)
+
+    def note_logged(self, object: str, number: int, now: float) -> bool:
+        """Says whether this process has just written that segment. A merge may ask about any."""
+        if (announced_at := self._announced_at.get(object)) is None:
+            return False
+        self._announced_at.discard(object)
+        staging_seconds = min(now - announced_at, _STALE_SECONDS)
+        self._staging_seconds += (staging_seconds - self._staging_seconds) * _NEWS_WEIGHT
+        if (passed := now - self._noted_at) >= _SAMPLE_SECONDS:
+            # A stall must not end the rounds, which are needed most just after it.
+            rate = self._rate = max(
+                (number - self._number) / passed, self._rate * 0.5 ** (passed / _HALF_LIFE_SECONDS)
+            )
+            seconds = max(rate * self._holders() * _BEAT_SECONDS, self._staging_seconds * _STAGING_SHARE)
+            is_busy = rate >= _BUSY_RATE or rate * self._staging_seconds >= _BUSY_WRITES
+            self._seconds = min(seconds, _LONGEST_SECONDS) if is_busy and seconds >= _SHORTEST_SECONDS else 0
+            self._number, self._noted_at = number, now
+        return True
+
+    def seconds(self, now: float) -> float:
+        """0 unless the cluster is busy."""
+        return self._seconds if now - self._noted_at < _STALE_SECONDS else 0
