@@ -106,3 +106,18 @@ def test_such_a_sample_conflicts_with_its_withdrawal_and_still_corrects_older_pi
         store.create_branch("on-v1", "v1")
         store.merge("back", "on-v1")
         assert store.snapshot("on-v1").get(["a"])["p/k"].to_pylist() == ["new"]
+
+
+def test_nor_does_it_end_one_by_way_of_a_pin_that_has_the_merge(tmp_path):
+    lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
+    (main := lab.create_branch("main")).import_rows({"id": ["a", "other"]})
+    lab.pin("main", "v1"), lab.copy("v1", laptop)
+    main.remove(["a"])
+    lab.pin("main", "v2"), lab.copy("v2", laptop)
+    laptop.create_branch("work", "v1")
+    merge = laptop.merge("v2", "work")
+    laptop.pin("work", "merged"), laptop.copy("merged", lab)
+    laptop.revert(merge.id, "work")
+    laptop.pin("work", "back"), laptop.copy("back", lab)
+    with pytest.raises(hedgerow.Conflict, match="'a'"):
+        lab.merge("back", "main")
