@@ -24,7 +24,7 @@ HOP_SECONDS, SYNC_SECONDS = 0.0005, 0.002
 
 
 class Leader:
-    """It rests as if it had twelve followers."""
+    """It rests as if it had eight followers."""
 
     def __init__(self):
         self.member = Member("c", "c", 1, Saved(Standing(0, True), {}, Chain(BLANK)))
@@ -34,7 +34,7 @@ class Leader:
 
     def _rest(self, waiting):
         self.batches += 1
-        if seconds := self.beat.rest_seconds(waiting, 12):
+        if seconds := self.beat.rest_seconds(waiting, 8):
             self._loop.call_later(seconds, self._end_rest)
         return bool(seconds)
 

@@ -90,10 +90,7 @@ class JournalRefs:
         self._gets = self.lists(GET.name, self._get_all)
         self._quick_gets = self.lists(GET.name, self._get_all, self.early_rounds)
         """They go apart, since `REIGN` may make only its own caller's read stale."""
-        # A transaction is sent once only: a second try would report a failed guard if the first had been applied.
-        self._commits: Lists[Raw, int | None] = self.lists(
-            COMMIT.name, partial(self.decide, COMMIT, attempts=1)
-        )
+        self._commits = self.lists(COMMIT.name, self._commit_all)
         peers.on_suspicion.append(self._suspect)
         peers.live.on_change.append(self._doubt_if_outdated)
 
@@ -128,6 +125,10 @@ class JournalRefs:
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         return await self._commits.add(Raw(encoded := _encode((guards, changes))), len(encoded))
+
+    async def _commit_all(self, transactions: list[Raw]) -> list[int | None]:
+        """They are sent once only: a second try would report a failed guard if the first had been applied."""
+        return await self.decide(COMMIT, (self.rounds.lag_seconds, transactions), 1)
 
     def lists(
         self, name: str, send: Callable[[list[T]], Awaitable[Iterable[U]]], rounds: Rounds | None = None

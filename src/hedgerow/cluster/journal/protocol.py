@@ -99,8 +99,8 @@ SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
 """The pages are of one instant. They and their keys are in order."""
 Decided: TypeAlias = tuple[list[int | None], Pace]
 """A verdict for each item of a list."""
-COMMIT = LeaderMethod[list[msgspec.Raw], Decided]("commit")
-"""Transactions, each of guards and changes. They are decided in order, and each by itself."""
+COMMIT = LeaderMethod[tuple[float, list[msgspec.Raw]], Decided]("commit")
+"""The caller's lag, and transactions of guards and changes. They are decided in order, and each by itself."""
 LEADS = LeaderMethod[Lead | None, Lead]("leads")
 VOTING = LeaderMethod[None, Voting]("voting")
 

@@ -31,7 +31,7 @@ _ARRAY_32 = b"\xdd"
 """How an array starts in MessagePack, before its length."""
 
 _encode = msgpack.encode
-_TRANSACTIONS = msgpack.Decoder(list[tuple[dict[str, Guard], dict[str, bytes | None]]])
+_TRANSACTIONS = msgpack.Decoder(tuple[float, list[tuple[dict[str, Guard], dict[str, bytes | None]]]])
 _REF = msgpack.Decoder(records.Ref)
 
 
@@ -106,7 +106,9 @@ class Service:
     def _commit(self, body: bytes, reply: Reply) -> None:
         if not self._member.is_serving:
             return reply(NOT_LEADING)
-        verdicts = list(starmap(self._member.decide, _TRANSACTIONS.decode(body)))
+        lag_seconds, transactions = _TRANSACTIONS.decode(body)
+        self._runner.beat.note(len(transactions), lag_seconds)
+        verdicts = list(starmap(self._member.decide, transactions))
         self._member.tell(partial(answer_list, self._runner, reply), verdicts, len(verdicts))
         self._runner.wake()
 
