@@ -25,15 +25,17 @@ A model that wrote none of it read each changed promise and fault test against 0
 | A withdrawn sample came back by a plain merge, in 0.8.0 too. The laptop had merged the lab's pin, reverted that merge, and sent its work back. | In one store that is a conflict. The copy turned it into a restore. | A copy does not build on a withdrawal that ended by the revert of a merge which the earlier pin lacks. |
 
 The poller was confirmed on a real node: with a clock 1 s fast, 0.8.0's client missed 3 commits of 3, and this one none.
-The withdrawal was seed 5040 of `copy_histories.py`, one of 82 new ones. Histories that revert more merges then failed for 7 seeds of 114, and 5040 still did, in three ways:
+The withdrawal was seed 5040 of `copy_histories.py`, one of 82 new ones. Histories that revert more merges then failed for 7 seeds of 114, and 5040 still did, as did later ones:
 
 | fault | cause | remedy |
 | --- | --- | --- |
 | The receiver left the sample out, where the sender has a conflict. | An older base still brought its first row, which gives way to the withdrawal. | The copy removes that row and writes it anew. Moving it, or an equal rerun, does not count as a write against the receiver's own removal. |
 | Its values conflicted with older pins. | The base that lost the sample stood for all older ones. | It no longer does. |
 | A plain merge kept a value that the sender had replaced. | Another base already showed the pin's value, which passed for the work of an earlier run. | That value is written again over the replaced one. |
+| A withdrawn sample came back by a plain merge, if a pin with the merge had been sent before its revert. | Only that pin was asked whether the revert spoke for it. | Every shared pin is asked. A merge into the pin that has the merge then conflicts needlessly. |
 
 Of 82 further seeds, 4 still differ from the oracle, each by a conflict that only one store raises. In an earlier one, a relay is refused for a pin that the oracle does not expect, and in another a restored row has a key that only the receiver had.
+Of 91 more, `RevertedMerges` with the seeds 11012 and 11021 is still wrong: the sender has a conflict, and the receiver brings the sample back, or leaves it out.
 The remedy does not ask whether the merged branch was a fork, so it may also keep out a sample that one store would let back.
 
 Two other remedies for the poller were rejected. Sealing at once by the client's clock would let any reader have `at` refused on a cluster for a year. Moving `since` back by the difference would give other callers commits that they did not ask for.
