@@ -30,6 +30,11 @@ READ_SECONDS = 0.005
 ENDS = np.repeat(np.arange(1, SLOTS + 1, dtype=np.uint32) * IN_A_SLOT * CLAIM.itemsize, 2).tobytes()
 
 
+class NoRuns:
+    async def runs(self):
+        return []
+
+
 class Log:
     def __init__(self, length):
         self.length = length
@@ -60,7 +65,7 @@ async def node(cluster, at, length):
     peers = Peers(cluster, me := cluster.nodes[at])
     shares = Share((1 << HELD) - 1, ("n0",)), Share(1 << HELD, tuple(it.id for it in cluster.nodes[1:]))
     peers.live.offer(replace(peers.live.map, version=2, index=() if at else shares))
-    server = ShardServer(peers, "0" * 16, "it", Log(length))
+    server = ShardServer(peers, "0" * 16, "it", Log(length), NoRuns())
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await asyncio.sleep(2)
     following, began = (

@@ -43,6 +43,11 @@ HISTORY = "0" * 16
 LOADED_ROWS = 10_000
 
 
+class NoRuns:
+    async def runs(self):
+        return []
+
+
 class Log:
     def __init__(self, peers, node):
         self.peers, self.node = peers, node
@@ -78,7 +83,7 @@ async def hold(cluster, me, shares):
     gc.set_threshold(20_000)
     peers = peers_of(cluster, me, 1)
     peers.live.offer(replace(peers.live.map, version=2, index=(Share(divided(shares)[0], (me.id,)),)))
-    server = ShardServer(peers, HISTORY, "it", Log(peers, cluster.nodes[0]))
+    server = ShardServer(peers, HISTORY, "it", Log(peers, cluster.nodes[0]), NoRuns())
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await asyncio.sleep(1)
     await server.follow()

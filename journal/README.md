@@ -62,6 +62,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 | [values-by-address](values-by-address.md) | Values lie on disk by producer and address. It replaces the values of index-layout and guides-to-runs. | Stands |
 | [an-index-that-starts-at-any-age](an-index-that-starts-at-any-age.md) | A run keeps only its newest checkpoints and holders. | Stands |
+| [runs-as-objects](runs-as-objects.md) | The index's runs are stored as objects, and searched before they are copied. | Stands |
 | [index-shares](index-shares.md) | Three copies of the index, in shares that move. | Stands |
 
 ## The metadata store
@@ -156,7 +157,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [checksums-in-a-folders-refs](checksums-in-a-folders-refs.md) | Rows have checksums, and the trees and the WAL are checked. | Stands |
 | [proving-a-key-absent](proving-a-key-absent.md) | A folder's keys are in two indexes, which must agree at every read and commit. | Stands |
 | [lent-room](lent-room.md) | On a full disk, SQLite is lent files that have their blocks. | Stands |
-| [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Stands |
+| [spare-runs](spare-runs.md) | Voters keep spare copies of the index's small runs. | Replaced by runs-as-objects |
 | [screening-reverts](screening-reverts.md) | A revert notes which forks it can concern, and other merges pass over it. | Stands |
 | [a-copied-removal-asks-the-index](a-copied-removal-asks-the-index.md) | A copied removal conflicts with every write that the copy lacks. | Stands |
 | [what-a-late-copy-cannot-settle](what-a-late-copy-cannot-settle.md) | An older value that is copied second stays a conflict. | Stands |

@@ -12,21 +12,24 @@ import numpy as np
 import pyarrow as pa
 from msgspec import msgpack
 from msgspec.structs import replace
-from world import SimulatedLoop
+from world import MemoryObjects, MemoryRefs, SimulatedLoop
 
-from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders
+from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders, storing
+from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.home import home_handlers
 from hedgerow.cluster.indexing.protocol import Questions
-from hedgerow.cluster.indexing.spares import keep_spares
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.map import shares
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Layout, Machine, Map
 from hedgerow.cluster.settings.config import Node
+from hedgerow.collect import epochs
 from hedgerow.errors import Unavailable
+from hedgerow.format import index_runs, records
 from hedgerow.format import segment as segments
 from hedgerow.format.claims import POSITION_BITS, claim_addresses, claim_ids
 from hedgerow.index import table
+from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import retry
 
 
@@ -56,6 +59,61 @@ class Process:
         return await self.network.stored.swap(new)
 
 
+class Remote:
+    """The calls of something in memory take time. Some fail, before or after they have taken effect."""
+
+    def __init__(self, held, seed):
+        self.held, self.random = held, random.Random(seed)
+        self.seconds, self.failures, self.calls, self.read_bytes = 0.002, 0.0, Counter(), 0
+
+    def __getattr__(self, name):
+        async def call(*arguments):
+            self.calls[name] += 1
+            await self._travel()
+            answer = method(*arguments)
+            self.read_bytes += len(answer) if isinstance(answer, bytes) else 0
+            await self._travel()
+            return answer
+
+        method = getattr(self.held, name)
+        return call
+
+    async def _travel(self):
+        await asyncio.sleep(self.seconds * self.random.random())
+        if self.random.random() < self.failures:
+            raise Unavailable("it did not answer")
+
+
+class Shelf:
+    """The refs and the objects, with as much of a collector as the stored runs meet."""
+
+    def __init__(self, seed=0):
+        self.refs, self.objects = MemoryRefs(), MemoryObjects()
+        self.catalog = Catalog(Remote(self.refs, seed), Remote(self.objects, seed))
+        self.own, self.retired = Remote(self.refs, seed), set()
+        self.refs.commit({}, {records.EPOCH: records.encode(records.Epoch(1)), records.open_key(1): b""})
+
+    def runs(self):
+        listed = self.refs.get(*self.refs.under(index_runs.PREFIX))
+        return [records.decode(it.value, type=index_runs.StoredRun) for it in listed]
+
+    def listed(self):
+        return {name for it in self.runs() for name in it.objects}
+
+    async def collect(self, seconds=5):
+        while True:
+            await asyncio.sleep(seconds)
+            newest = (await epochs.open_next(self.own)).epoch - 1
+            closing = [it for it in self.refs.under(records.OPEN) if it < records.open_key(newest)]
+            retired = self.refs.under(records.RETIRED)
+            self.refs.commit({}, dict.fromkeys([*closing, *retired]))
+            self.retired.update(it.removeprefix(records.RETIRED) for it in retired)
+            stored, listed = self.objects.stored, self.listed()
+            assert not self.retired & listed, "a retired object is listed"
+            for name in [it for it in stored.keys() - listed if epoch_of(it) < newest or it in self.retired]:
+                del stored[name]
+
+
 class Network:
     """The log, the map, the machines, and the links to them. A machine's zone is the first letter of its name."""
 
@@ -72,6 +130,7 @@ class Network:
         self.machines, self.servers, self.following, self.delays, self.saved = {}, {}, {}, {}, {}
         self.sent, self.fetches, self.loss, self.slowest = Counter(), 0, 0.0, 0.0
         self.arrivals, self.stale, self.patience, self.tasks = Counter(), set(), 0, []
+        self.shelf = Shelf(seed)
 
     @property
     def map(self):
@@ -103,7 +162,7 @@ class Network:
 
     async def supervise(self, process):
         async def serve(_):
-            self.servers[name] = server = ShardServer(process, "0" * 16, "it", self)
+            self.servers[name] = server = ShardServer(process, "0" * 16, "it", self, catalog)
             self.following[name] = self.run(server.follow())
             try:
                 await asyncio.Event().wait()
@@ -111,9 +170,10 @@ class Network:
                 self.following[name].cancel()
                 self.servers.pop(name, None)
 
-        name, live = process.name, process.live
+        name, live, catalog = process.name, process.live, self.shelf.catalog
         serving = live.run_with(lambda: live.me.index or None, serve)
-        await asyncio.gather(live.follow(), serving, folders.remove_when_unused(live), keep_spares(process))
+        keeping = storing.store_runs(live, "0" * 16, catalog, self)
+        await asyncio.gather(live.follow(), serving, folders.remove_when_unused(live), keeping)
 
     def kill(self, name):
         self.servers.pop(name, None)
@@ -227,14 +287,24 @@ class Network:
         await asyncio.gather(*map(worker, fronts * 3))
 
 
+def store_small_runs(monkeypatch):
+    """Even a few writes are stored, and make several objects of several blocks."""
+    monkeypatch.setattr(storing, "LEAST_SEGMENTS", 4)
+    monkeypatch.setattr(index_runs, "BLOCK_BITS", 8)
+    monkeypatch.setattr(index_runs, "PART_BLOCKS", 8)
+    monkeypatch.setattr(os, "fdatasync", lambda _: None)
+
+
 def simulator(tmp_path, monkeypatch):
     monkeypatch.setattr(table, "FULL_CLAIMS", 256)
     monkeypatch.setattr(os, "fsync", lambda _: None)
+    store_small_runs(monkeypatch)
 
     def run(story, seed=0, zones=(2, 2)):
         async def main():
             network = Network(tmp_path, seed, zones)
             network.boot()
+            network.run(network.shelf.collect())
             await asyncio.sleep(3)
             await story(network)
             for task in network.tasks:

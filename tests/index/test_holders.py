@@ -169,8 +169,7 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
 
 def test_a_shard_copies_no_runs_that_lack_a_segment_which_is_back(simulate, monkeypatch):
     monkeypatch.setattr("hedgerow.cluster.indexing.answering.MAX_LAG", 20)
-    monkeypatch.setattr("hedgerow.cluster.indexing.copying._LEAST_SEGMENTS", 1)
-    monkeypatch.setattr("hedgerow.cluster.indexing.holding._CATCH_UP_SECONDS", 0)
+    monkeypatch.setattr("hedgerow.cluster.indexing.holding._COPY_SECONDS", 0)
 
     async def story(network):
         async def follow(first, upto):
@@ -317,6 +316,6 @@ def test_an_index_folder_that_was_deleted_is_made_again(simulate):
         shutil.rmtree((folder := network.holding("a0").folder).parent)
         await network.work([network.front()])
         await asyncio.sleep(5)
-        assert network.holding("a0").shard.offer() and folder.is_dir()
+        assert [*folder.glob("*.run*")]
 
     simulate(story, zones=(1, 1))

@@ -15,13 +15,6 @@ from hedgerow.index.shard import Shard
 simulate = pytest.fixture(simulator, name="simulate")
 
 
-@pytest.fixture(autouse=True)
-def copy_small_logs(monkeypatch):
-    monkeypatch.setattr(copying, "_LEAST_SEGMENTS", 10)
-    monkeypatch.setattr(copying, "_STEP_PARTS", 1)
-    monkeypatch.setattr(copying.os, "fdatasync", lambda _: None)
-
-
 async def begin(network):
     warden, front = network.ward(), network.front()
     await network.work([front], 30)
@@ -56,7 +49,7 @@ async def grow_and_shrink(network):
         network.boot(f"{zone}0")
     await work_for(network, [front], 15)
     assert len(network.map.index) == 3 and set(loads(network).values()) == {1}
-    assert network.sent["read_run"] and network.fetches - fetches < 9 * 30
+    assert network.shelf.catalog.objects.calls["get"] and network.fetches - fetches < 9 * 30
     network.stale.clear()
     await network.write(stale)
     for name in "a0", "b0", "e0":
@@ -110,6 +103,7 @@ def test_two_failures_cause_no_pause_and_nor_do_two_more_soon_after(simulate):
 
 def test_a_share_whose_holders_all_die_is_made_again_from_the_log(simulate):
     async def story(network):
+        network.shelf.catalog.objects.failures = 1
         _, front = await begin(network)
         for name in network.map.index[1].holders:
             network.kill(name)
@@ -155,9 +149,9 @@ def test_a_stutter_moves_nothing_and_reboots_make_one_stand_in(simulate):
             network.boot("a0")
             await work_for(network, [front], 5)
             assert network.map.version - first.version == (0 if seconds == 3 else 2)
-        network.sent.clear()
+        (calls := network.shelf.catalog.objects.calls).clear()
         await asyncio.sleep(70)
-        assert loads(network) and network.map.index == first.index and not network.sent["read_run"]
+        assert loads(network) and network.map.index == first.index and not calls["get"]
 
     simulate(story, zones=[1] * 6)
 
@@ -247,11 +241,23 @@ def test_a_holder_that_answers_for_another_share_is_caught(simulate, monkeypatch
         simulate(grow_and_shrink, zones=(1, 1, 1))
 
 
-def test_a_holder_that_answers_before_it_is_whole_is_caught(simulate, monkeypatch):
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_a_holder_that_answers_before_it_is_whole_is_caught(simulate, monkeypatch, is_planted):
+    async def story(network):
+        await begin(network)
+        network.shelf.catalog.objects.seconds = 1
+        for name in list(network.machines):
+            network.kill(name)
+            shutil.rmtree(network.folder / name)
+        network.boot()
+        await network.write(network.front(), list(range(5000)))
+
+    if not is_planted:
+        return simulate(story, zones=(1, 1, 1))
     reach = Shard.reach
     monkeypatch.setattr(Shard, "reach", lambda self, upto: reach(self, upto * self._feed.is_live))
     with pytest.raises(AssertionError, match="rivals"):
-        simulate(storm, 0, [1] * 5)
+        simulate(story, zones=(1, 1, 1))
 
 
 @pytest.mark.parametrize("is_planted", [False, True])

@@ -5,23 +5,29 @@ import asyncio
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import copying
+from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Share
 
 simulate = pytest.fixture(simulator, name="simulate")
 
 
-@pytest.mark.parametrize("stage", ["has fetched a file", "has copied all", "answers"])
+@pytest.mark.parametrize("stage", ["has opened a file", "uses a file with gaps", "has copied all", "answers"])
 def test_a_newcomer_keeps_nothing_that_it_copied(simulate, monkeypatch, stage):
     async def story(network):
-        async def fetch(*arguments, real=copying.fetch):
+        async def fill(*arguments, real=Download.fill):
+            if stage == "uses a file with gaps":
+                await rebuilt.wait()
             await real(*arguments)
-            if stage == "has fetched a file":
+
+        async def open(*arguments, real=Download.open):
+            await real(*arguments)
+            if stage == "has opened a file":
                 await rebuilt.wait()
 
         rebuilt, front = asyncio.Event(), network.front()
-        monkeypatch.setattr(copying, "fetch", fetch)
+        monkeypatch.setattr(Download, "fill", fill)
+        monkeypatch.setattr(Download, "open", open)
         await network.work([front], 30)
         await asyncio.sleep(3)
         wrong, *_ = front.copies().values()
@@ -33,7 +39,7 @@ def test_a_newcomer_keeps_nothing_that_it_copied(simulate, monkeypatch, stage):
         )
         network.boot("d0")
         await asyncio.sleep(5)
-        assert network.sent["read_run"]
+        assert network.shelf.catalog.objects.calls["get"]
         feed, taken = network.holding("d0").feed, set()
 
         async def all_claims(segments, slots, real=feed.all_claims):
@@ -41,11 +47,11 @@ def test_a_newcomer_keeps_nothing_that_it_copied(simulate, monkeypatch, stage):
             return await real(segments, slots)
 
         feed.all_claims = all_claims
+        before = set(network.shelf.runs())
         await wrong.rebuild()
+        assert before and not before & set(network.shelf.runs())
         rebuilt.set()
         await asyncio.sleep(10)
         assert taken == set(network.log)
 
-    monkeypatch.setattr(copying, "_LEAST_SEGMENTS", 10)
-    monkeypatch.setattr(copying.os, "fdatasync", lambda _: None)
     simulate(story, zones=(1, 1, 1))

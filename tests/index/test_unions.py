@@ -75,9 +75,11 @@ def test_through_restarts_damage_copies_and_rebuilds(tmp_path, spared, monkeypat
             elif event < 3:
                 await shards[at].rebuild()
                 await settled()
-                for extent in shards[at].worth_copying(shards[1 - at].offer() or []) if event == 1 else ():
-                    shutil.copy(tmp_path / str(1 - at) / extent.name(), copy := tmp_path / "copy")
-                    await shards[at].adopt(extent, copy)
+                for path in (tmp_path / str(1 - at)).glob(f"*{run.SUFFIX}") if event == 1 else ():
+                    if run.Extent.of(path.name).slots & shards[at]._slots:
+                        shutil.copy(path, copy := tmp_path / "copy")
+                        copy.rename(tmp_path / str(at) / path.name)
+                await shards[at]._adopt_files()
             elif event < 6:
                 await settled()
                 if files := sorted(tmp_path.glob(f"*/*{run.SUFFIX}")):

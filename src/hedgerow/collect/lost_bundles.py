@@ -1,10 +1,13 @@
-"""Forgetting the bundles that other refs have freed. They are caches, but `check` counts all that the refs list."""
+"""Forgetting the bundles and the index's runs that other refs have freed.
+
+They are caches, but `check` counts all that the refs list.
+"""
 
 from msgspec.structs import replace
 
 from hedgerow.collect import keys, mark
 from hedgerow.engine.core import Engine
-from hedgerow.format import records
+from hedgerow.format import index_runs, records
 from hedgerow.format.bundle import BundleList, parts_of
 
 
@@ -12,6 +15,10 @@ async def forget(engine: Engine) -> None:
     for producer in await keys.suffixes(engine.refs, records.BUNDLE):
         while not await _forget_in(engine, records.BUNDLE + producer):
             pass
+    for entry in (await keys.suffixes(engine.refs, index_runs.PREFIX)).values():
+        run = records.decode(entry.value, type=index_runs.StoredRun)
+        if await mark.unlisted(engine, run.objects):
+            await engine.refs.commit({run.key: entry.revision}, run.dropping())
 
 
 async def _forget_in(engine: Engine, key: str) -> bool:

@@ -28,6 +28,11 @@ def open_run(
 ) -> tuple[object, int, int, tuple[int, ...], int]:
     """The run, how many claims of ids and of values it holds, its `run.Parts`, and the descriptor that it owns."""
 
+def survey(
+    run: object, keys: _Buffer, details: _Buffer, exact: bool, block_bits: int, states: _Buffer, /
+) -> None:
+    """Sets to 2 the state of each block that a search would read next, unless that is 1, for present."""
+
 def new_guide(slots: int, ids_a_lane: int, /) -> object: ...
 def fill_lane(guide: object, lane: int, run: object, /) -> None: ...
 def write(

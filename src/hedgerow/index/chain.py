@@ -14,6 +14,7 @@ from hedgerow.index.run import Damaged, Extent, Run, ending, new_seed
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Roster
+from hedgerow.util.tasks import map_limited
 
 Piece: TypeAlias = Run | Memtable
 T = TypeVar("T")
@@ -113,12 +114,19 @@ class Sources:
             used[link] = used.get(link, 0) | slots
         self.pieces = [link.piece for link in used]
         self.runs_with_values = [it for it in self.pieces if isinstance(it, Run) and it.value_count]
+        self._partial = [it for it in self.pieces if isinstance(it, Run) and it.fetch]
         self._tables = [(at, piece) for at, piece in enumerate(self.pieces) if isinstance(piece, Memtable)]
         self._native = tuple(
             (piece.native, piece.first, _NO_END if piece is growing else piece.last, slots, floor)
             + (piece.lane if isinstance(piece, Run) else ())
             for (piece, floor), slots in used.items()
         )
+
+    async def fetch_for(self, asked: Sequence[Claims]) -> None:
+        """It must come before any search for these claims, since some runs' files may have gaps."""
+        if self._partial:
+            fetches = [it.fetch for it in self._partial if it.fetch]
+            await map_limited(lambda fetch: fetch(asked), fetches)
 
     def lacking(self) -> dict[int, bool]:
         """The segments that were lost when they came by, and whether each claims ids."""

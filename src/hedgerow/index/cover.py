@@ -13,7 +13,7 @@ import numpy as np
 from hedgerow.format.claims import I64, NO_SEGMENTS
 from hedgerow.index import chain, slots
 from hedgerow.index.chain import Chain, Piece, Sources
-from hedgerow.index.run import Extent, Run
+from hedgerow.index.run import Run
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 
@@ -23,8 +23,6 @@ MOST_SHARED_CLAIMS = 1 << 25
 """A larger merge is made a slot at a time, so that it needs little spare disk and memory."""
 MOST_RUN_CLAIMS = 2_000_000_000
 """In one slot. A run counts them in 32 bits."""
-_LEAST_NEWS = 1 / 8
-"""The share of a run that must be new for it to be copied. Until a shard is past a run, it can copy no later one."""
 
 _sound_after: WeakKeyDictionary[Run, set[tuple[ref[Piece], ...]]] = WeakKeyDictionary()
 """The chains that are known to have the holders that a run needs."""
@@ -96,7 +94,7 @@ class Cover:
         guided = range(*(claims // self._held.bit_count() for claims in (guided.start, guided.stop)))
         due: dict[tuple[Run, ...], Slots] = {}
         for group, links in self.chains.items():
-            saved = takewhile(lambda link: isinstance(link.piece, Run), links)
+            saved = takewhile(lambda link: isinstance(link.piece, Run) and not link.piece.fetch, links)
             runs = tuple(link.piece for link in saved if isinstance(link.piece, Run))
             if runs := runs[due_to_merge(list(map(_density, runs)), guided)]:
                 due[runs] = due.get(runs, 0) | group
@@ -105,24 +103,6 @@ class Cover:
         runs = min(due, key=lambda each: sum(map(_density, each)) / (len(each) - 1))
         is_large = sum(map(_density, runs)) * self._held.bit_count() > MOST_SHARED_CLAIMS
         return Merge(runs, due[runs] & -due[runs] if is_large else due[runs])
-
-    def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
-        """Of the runs that others have, those that would carry the chains on, and are new enough to them."""
-        chosen = set()
-        for group, links in self.chains.items():
-            for part in slots.divide(group, (each.slots for each in offered)):
-                reach = chain.reach(links)
-                for each in sorted(
-                    offered, key=lambda each: (each.first, -each.last, each.slots.bit_count())
-                ):
-                    if (
-                        each.slots & part
-                        and each.first <= reach + 1
-                        and each.last - reach > (each.last + 1 - each.first) * _LEAST_NEWS
-                    ):
-                        chosen.add(each)
-                        reach = each.last
-        return sorted(chosen)
 
     def needed_after(self, merge: Merge) -> I64:
         """The holders on which later pieces rely."""

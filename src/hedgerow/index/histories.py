@@ -7,8 +7,16 @@ from hedgerow.index import run, witness
 from hedgerow.storage import own_files
 
 NAME = re.compile(r"[0-9a-f]{16}")
+PARTIAL = re.compile(r"[0-9a-f]{16}\.part")
+"""A run's file that is still being fetched."""
 _FILES = re.compile(
-    "|".join([run.NAME.pattern, run.OLD_NAME.pattern, witness.NAME, r"(save|merge|copy)\.(lock|tmp)"])
+    "|".join(
+        [
+            *(it.pattern for it in (run.NAME, run.OLD_NAME, PARTIAL)),
+            witness.NAME,
+            r"(save|merge|copy)\.(lock|tmp)",
+        ]
+    )
 )
 
 

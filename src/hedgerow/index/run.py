@@ -4,13 +4,14 @@ import os
 import re
 import struct
 import zlib
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, among
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, among
 from hedgerow.index import _native
 from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.slots import Slots
@@ -25,6 +26,7 @@ OLD_NAME = re.compile(
 )
 NAME = re.compile(rf"([0-9]{{1,14}})-([0-9]{{1,14}})-([0-9a-f]{{8}}){SUFFIX}")
 
+HEADER_BYTES = 448
 _HEAD = struct.Struct("<4Q")
 """Of the ending: the size and the checksum of the holes, and the sizes of the checkpoints and the roster."""
 
@@ -70,12 +72,13 @@ class Run:
             except _native.Damaged:
                 raise Damaged(path) from None
         self.native, self.id_count, self.value_count, starts, self._file = opened
+        self.size_bytes = os.fstat(self._file).st_size
         self.size, self.parts = self.id_count + self.value_count, Parts(*starts)
-        self.seed = int.from_bytes(self._read(0, 8), "little")
+        self.seed = int.from_bytes(self.read(0, 8), "little")
         """The random start of its header."""
-        head = self._read(self.parts.ending, _HEAD.size)
+        head = self.read(self.parts.ending, _HEAD.size)
         self._holes_bytes, self._holes_checksum, size, roster_bytes = _HEAD.unpack(head)
-        rest = self._read(self.parts.ending + _HEAD.size + self._holes_bytes, size + roster_bytes)
+        rest = self.read(self.parts.ending + _HEAD.size + self._holes_bytes, size + roster_bytes)
         if not (roster := Roster.decode(rest[size:], xxh3_64_intdigest(head + rest[:size], self.seed))):
             raise Damaged(path)
         self.roster = roster
@@ -86,13 +89,25 @@ class Run:
         """Those that are known to be here, though the roster has let them go."""
         self.lane: tuple[object, int] | tuple[()] = ()
         """Its guide and its place there, once it has one."""
+        self.fetch: Callable[[Sequence[Claims]], Awaitable[None]] | None = None
+        """While its file has gaps, this fills those that searches for some claims read. Nothing else may read it."""
+
+    def needed_blocks(self, asked: Sequence[Claims], are_present: Mask, block_bits: int) -> I64:
+        """The absent blocks of its file that these searches read first. Those may lead to more. Raises `Damaged`."""
+        states = are_present.astype(np.uint8)
+        try:
+            for claims in asked:
+                _native.survey(self.native, *claims, block_bits, states)
+        except _native.Damaged:
+            raise Damaged(self.path) from None
+        return np.flatnonzero(states > 1)
 
     def holder(self, signature: bytes) -> int:
         return self.roster.holder(signature)
 
     def holes(self) -> I64:
         """They are read each time, since they are seldom needed. Raises `Damaged`."""
-        data = self._read(self.parts.ending + _HEAD.size, self._holes_bytes)
+        data = self.read(self.parts.ending + _HEAD.size, self._holes_bytes)
         if xxh3_64_intdigest(data) != self._holes_checksum:
             raise Damaged(self.path)
         return np.frombuffer(data and zlib.decompress(data), np.int64).cumsum()
@@ -117,7 +132,7 @@ class Run:
         are_explained = not others or {*self.lacking, *self.roster.twins[1].tolist()}.issuperset(others)
         return not (are_explained and self.roster.agrees_with(later, holders))
 
-    def _read(self, offset: int, count: int) -> bytes:
+    def read(self, offset: int, count: int) -> bytes:
         """Damage can ask for any number of bytes."""
         is_there = offset + count <= os.fstat(self._file).st_size
         if not is_there or len(data := os.pread(self._file, count, offset)) < count:

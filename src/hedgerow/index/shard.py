@@ -32,7 +32,7 @@ from hedgerow.index.witness import Witness
 from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.tasks import Cache, spawn
+from hedgerow.util.tasks import Cache, map_limited, spawn
 
 T = TypeVar("T")
 _Answers: TypeAlias = tuple[list[list[int] | None], list[Matches | None]]
@@ -44,8 +44,8 @@ _SLOW_SECONDS = 0.5
 _LOST_RETRY_SECONDS = 5
 _SPARE_SECONDS = 30
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
-_OPEN_SECONDS, _FEW_SEGMENTS = 10, 64
-"""A table of many small writes is saved this soon. After a restart, each unsaved one costs a read."""
+_OPEN_SECONDS, _FEW_SEGMENTS, _FEW_CLAIMS = 10, 64, 1 << 18
+"""A table with more than few is saved this soon. What is not saved must be read from the log after a restart."""
 _REST = 1
 """A node rests this many times as long as a merge took, since objects and the journal need the same disk."""
 
@@ -76,13 +76,18 @@ class Shard(Index):
         checkpointed: bool = True,
         is_lasting: bool = False,
         on_rebuild: Callable[[], None] = lambda: None,
+        find_runs: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        """Each process that starts must fill a table again, so only a lasting one has large tables."""
+        """Each process that starts must fill a table again, so only a lasting one has large tables.
+
+        `find_runs` is awaited before each read of the log, and may `adopt` runs that spare it.
+        """
         self._folder = folder
         self._feed = feed
         self._slots = slots
         self._is_lasting = is_lasting
         self._on_rebuild = on_rebuild
+        self._find_runs = find_runs
         self._is_checkpointed = checkpointed
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
@@ -161,7 +166,7 @@ class Shard(Index):
                 [None if it is None else matches(it, claims) for it, claims in of_probes],
             )
 
-        return await self._ask(upto, look)
+        return await self._ask(upto, [*(each.claims for each in written), *probes], look)
 
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         async def look(sources: Sources, families: Families) -> Matches:
@@ -169,7 +174,7 @@ class Shard(Index):
             found = await self._workshop.run_unbounded(crowds.search, sources, claims, holders)
             return _with(self._lost(sources), claims, families.added_to(found))
 
-        return await self._ask(upto, look)
+        return await self._ask(upto, [claims], look)
 
     async def rebuild(self) -> None:
         while writing := [job for name, job in self._jobs.items() if name != "_ingest" and not job.done()]:
@@ -200,17 +205,31 @@ class Shard(Index):
         for span in (*tags, *((path, it.id_entries, it.spilled_tags) for path, it in parts.items()), *tags):
             await asyncio.to_thread(read, *span)
 
-    def offer(self) -> list[Extent] | None:
-        """The runs that others may copy, once it has tested its own. Some may be of other slots."""
-        return [Extent.of(path.name) for path in self._files()] if self._is_tied else None
+    def extents(self) -> list[Extent]:
+        """What its runs and tables cover, even beyond a gap."""
+        return [Extent(it.first, it.last, it.slots) for it in {*self._runs.values(), *self._cover.pieces}]
 
-    def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
-        return self._cover.worth_copying(offered)
+    async def adopt(self, runs: Sequence[Run]) -> list[Run]:
+        """Use runs whose holes are known to be erased from this log. Returns those that are of another log."""
+        families, others = self._families, await self._disagreeing(runs)
+        if families is self._families:  # Otherwise it is being rebuilt.
+            self._use_found([each for each in runs if each not in others])
+        return others
 
-    async def adopt(self, extent: Extent, copy: Path) -> None:
-        """Take in a copy of a run that another shard has offered."""
-        copy.rename(self._folder / extent.name())
-        await self._adopt_files()
+    def uses(self, run: Run) -> bool:
+        return self._runs.get(run.path) is run
+
+    def note_whole(self, run: Run) -> None:
+        """The file of an adopted run has no more gaps."""
+        run.fetch = None
+        self._arrange()
+        self._start(self._guide)
+
+    def give_up(self, run: Run) -> None:
+        """The gaps in the file of an adopted run cannot be filled."""
+        if self.uses(run):
+            del self._runs[run.path]
+            self._arrange()
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
@@ -221,14 +240,18 @@ class Shard(Index):
         while self.position < upto:
             await self.advance()
 
-    async def _ask(self, upto: int, look: Callable[[Sources, Families], Awaitable[T]]) -> T:
+    async def _ask(
+        self, upto: int, asked: Sequence[Claims], look: Callable[[Sources, Families], Awaitable[T]]
+    ) -> T:
         while True:
             await self.reach(upto)
             if (lacking := self._lost(self._cover.sources)) and monotonic() >= self._retry_lost_at:
                 self._retry_lost_at = math.inf
                 spawn(self._retry_lost(lacking))
+            sources, families = self._cover.sources, self._families
             try:
-                return await look(self._cover.sources, self._families)
+                await sources.fetch_for(asked)
+                return await look(sources, families)
             except Damaged as damage:
                 self._drop(damage)
 
@@ -278,6 +301,8 @@ class Shard(Index):
             await self._adopt_files()
             self._is_tied = True
             return
+        if self._find_runs:
+            await self._find_runs()
         began = monotonic()
         self._unions.drop_idle()
         if self._signatures.is_worn:
@@ -293,6 +318,7 @@ class Shard(Index):
         number = first
         while count := await self._fill(number, slots, entries[number - first :], claims):
             number += count
+        self._seal_if_overdue()
         if self._due_to_save():
             self._start(self._save)
         if self._witness.is_due(self.position):
@@ -330,15 +356,16 @@ class Shard(Index):
             self._prepared_after = filling.first
             room = table.room_in(before.size() + filling.room_left().claims)
             spawn(asyncio.to_thread(table.prepare, room))
-        filling.is_sealed |= self._is_overdue(filling)
         is_closed = filling.is_full or filling.last == before.limit
         if is_closed or self._cover is not before or filling is not before.open_table:
             self._arrange(filling)
         return len(arrivals)
 
-    def _is_overdue(self, filling: Memtable) -> bool:
-        has_small_writes = filling.last - filling.first >= _FEW_SEGMENTS and filling.size < table.FULL_CLAIMS
-        return has_small_writes and asyncio.get_running_loop().time() >= self._open_until
+    def _seal_if_overdue(self) -> None:
+        it, is_old = self._cover.open_table, asyncio.get_running_loop().time() >= self._open_until
+        if it and is_old and (it.last - it.first >= _FEW_SEGMENTS or it.size >= _FEW_CLAIMS):
+            it.is_sealed = True
+            self._arrange()
 
     def _arrivals(
         self, filling: Memtable, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
@@ -426,7 +453,7 @@ class Shard(Index):
                     await asyncio.sleep((monotonic() - began) * _REST)
 
     async def _guide(self) -> None:
-        while due := self._guides.assign(self._runs.values()):
+        while due := self._guides.assign(self._whole_runs()):
             guide, runs = due
             for each in runs:
                 try:
@@ -437,7 +464,7 @@ class Shard(Index):
 
     async def _unite(self) -> None:
         while self._unions.are_due:
-            await self._unions.renew(self._runs.values())
+            await self._unions.renew(self._whole_runs())
 
     async def _vouch(self) -> None:
         with suppress(Unavailable):  # It is tried again with the next run.
@@ -458,6 +485,9 @@ class Shard(Index):
         except Unavailable:  # Their claims only take room.
             return NO_SEGMENTS
 
+    def _whole_runs(self) -> list[Run]:
+        return [each for each in self._runs.values() if not each.fetch]
+
     def _files(self) -> set[Path]:
         return set(own_files.files(self._folder, run.NAME)) - self._unremovable
 
@@ -476,9 +506,12 @@ class Shard(Index):
         if families is self._families:  # Otherwise it is being rebuilt.
             self._use_found([each for each in found if each.path not in self._runs])
 
+    async def _disagreeing(self, runs: Sequence[Run]) -> list[Run]:
+        agree = await map_limited(lambda it: it.checkpoints.agree(self._feed.log, it.first, it.last), runs)
+        return [each for each, agrees in zip(runs, agree, strict=True) if not agrees]
+
     async def _of_other_logs(self, runs: list[Run]) -> list[Run]:
-        log, erasures = self._feed.log, checkpoints.Erasures(self._feed.log)
-        others = [each for each in runs if not await each.checkpoints.agree(log, each.first, each.last)]
+        others, erasures = await self._disagreeing(runs), checkpoints.Erasures(self._feed.log)
         for each in await self._witness.unvouched([each for each in runs if each not in others]):
             with suppress(Damaged):
                 if await erasures.include(each.holes()):

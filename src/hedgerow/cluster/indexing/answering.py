@@ -16,7 +16,7 @@ from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import offload, spawn
 
 MAX_LAG = 5000
-"""A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
+"""A shard that is more segments behind than this sends callers to another zone at once."""
 _WAIT_SECONDS = 5
 
 

@@ -1,130 +1,147 @@
-"""Copying runs from other shards, which is far quicker than to read a long log again."""
+"""A shard takes the stored runs that it lacks, which is far quicker than to read a long log again.
+
+It uses each as soon as it has the ends of its file, and the rest follows in the background.
+"""
 
 import asyncio
 import logging
-import os
-from collections.abc import Collection, Mapping
+import math
+from collections import Counter
 from contextlib import suppress
-from itertools import count
+from functools import partial
+from itertools import repeat, takewhile
 from pathlib import Path
 
-from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing import folders, protocol
-from hedgerow.cluster.indexing.protocol import OFFER, READ, RUNS, Listed, Offer
-from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.indexing.catalog import Catalog, extent_of
+from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.errors import Unavailable
-from hedgerow.index.run import Extent
+from hedgerow.format.index_runs import StoredRun
+from hedgerow.index import extents, histories
+from hedgerow.index.run import Damaged, Extent
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.storage import own_files
+from hedgerow.util.tasks import abandon, map_limited, retry, spawn
 
-_LEAST_SEGMENTS = 2048
-"""A shard that lacks fewer reads them from the log."""
-_OFFER_SECONDS = 2
-_ROUNDS = 3
-"""A run may be merged away while it is copied, and the other nodes may be starting too."""
-_PAUSE_SECONDS = 0.5
-_STEP_PARTS = 8
-"""This many are read at once, while those before are written."""
+_LEAST_FRACTION, _LEAST_SEGMENTS, _LEAST_BYTES = 1 / 8, 1024, 8 << 20
+"""A run is taken if what is new in it comes to any of these."""
+_TRIES = 2
+"""A stored run that proves unusable so often is dropped, so that a holder stores its own in its place."""
+_URGENT_READS, _BACKGROUND_READS = 16, 4
+_PAUSE_SECONDS, _PATIENCE_SECONDS = 1, 60
+"""If no object can be read for this long, the runs with gaps are computed from the log."""
 
 logger = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(self, peers: Peers, history: str, slots: Slots, shard: Shard, folder: Path) -> None:
-        self._peers = peers
-        self._history, self._slots = history, slots
-        self._shard = shard
-        self._folder = folder
-        self._tried: set[tuple[str, Listed]] = set()
-        """Spares, with their machines. One that the shard has refused would be offered again and again."""
+    def __init__(self, catalog: Catalog, slots: Slots, shard: Shard, folder: Path) -> None:
+        self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
+        self._downloads: list[Download] = []
+        self._tries = Counter[str]()
+        self._lanes = asyncio.Semaphore(_URGENT_READS)
+        self._stops = 0
+        self._filling: list[asyncio.Task[None]] = []
+        for left in own_files.files(folder, histories.PARTIAL):
+            with suppress(OSError):
+                left.unlink()
+
+    def missing_segments(self) -> int:
+        """About how many segments' worth of the shard's runs has yet to come."""
+        return sum(
+            math.ceil((it.run.last + 1 - it.run.first) * it.missing_fraction) for it in self._downloads
+        )
 
     async def copy(self) -> None:
-        """Whatever fails is left to be read from the log."""
-        await self._copy_from_holders()
-        await self._copy_spares()
+        """Whatever fails is left for another time, or to be read from the log."""
+        stops = self._stops
+        downloads = [Download(self._catalog, it, self._folder, self._lanes) for it in await self._wanted()]
+        try:
+            are_open = await map_limited(self._open, downloads)
+            opened = [it for it, is_open in zip(downloads, are_open, strict=True) if is_open]
+            is_current = opened and stops == self._stops
+            others = await self._shard.adopt([it.run for it in opened]) if is_current else []
+            for each in opened:
+                self._tries[each.stored.key] += 1
+                each.is_spoilt |= each.run in others
+            self._downloads += [it for it in opened if self._shard.uses(it.run)]
+        finally:
+            for each in {*downloads} - {*self._downloads}:
+                each.remove()
+        if self._downloads and all(it.done() for it in self._filling):
+            self._filling = [spawn(self._fill())]
+        for each in downloads:
+            await self._drop_if_spoilt(each)
 
-    async def _copy_from_holders(self) -> None:
-        for _ in range(_ROUNDS):
-            offers = await asyncio.gather(*map(self._ask, others := self._others()))
-            holders: dict[Extent, tuple[Node, str]] = {}
-            for node, offer in zip(others, offers, strict=True):
-                for folder, extents in offer.items():
-                    holders = dict.fromkeys(extents or (), (node, folder)) | holders
-            if not (wanted := self._worth_copying(holders)):
-                if self._shard.position or not any(None in offer.values() for offer in offers):
-                    return
-                await asyncio.sleep(_PAUSE_SECONDS)
-                continue
-            await self._take({extent: holders[extent] for extent in wanted})
+    def stop(self) -> None:
+        """Give up the runs that have gaps, and those that a `copy` has chosen."""
+        self._stops += 1
+        abandon(self._filling)
+        for each in self._downloads:
+            self._shard.give_up(each.run)
+            each.remove()
+        self._downloads, self._filling = [], []
 
-    async def _copy_spares(self) -> None:
-        live, name = self._peers.live, folders.name_of(self._history)
-        voters = list(map(live.node, live.map.voters))
-        lists = await asyncio.gather(*(runs_on(self._peers, it) for it in voters))
-        spares = {
-            it.extent: (node, it)
-            for node, listed in zip(voters, lists, strict=True)
-            for it in listed
-            if it.folder == name and (node.id, it) not in self._tried
-        }
-        wanted = [spares[extent] for extent in self._worth_copying(spares)]
-        self._tried.update((node.id, it) for node, it in wanted)
-        if wanted:
-            await self._take({it.extent: (node, name) for node, it in wanted})
+    async def _wanted(self) -> list[StoredRun]:
+        def own(run: StoredRun) -> Extent:
+            return (extent := extent_of(run))._replace(slots=extent.slots & self._slots)
 
-    def _worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
-        wanted = self._shard.worth_copying(offered)
-        return wanted if any(it.last - self._shard.position >= _LEAST_SEGMENTS for it in wanted) else []
+        def is_worth_taking(run: StoredRun, extent: Extent) -> bool:
+            fraction = (news := extents.news(extent, held)) / (extent.last + 1 - extent.first)
+            return (
+                fraction >= _LEAST_FRACTION
+                or news >= _LEAST_SEGMENTS
+                or fraction * run.size_bytes >= _LEAST_BYTES
+            )
 
-    async def _take(self, sources: Mapping[Extent, tuple[Node, str]]) -> None:
-        logger.info("copying %d of the index's files from other nodes", len(sources))
-        scratch = self._folder / "copy.tmp"
-        for extent, source in sources.items():
+        stored = {it: own(it) for it in await self._catalog.runs() if it.is_complete and own(it).slots}
+        self._tries = Counter({it.key: self._tries[it.key] for it in stored})
+        held, wanted = self._shard.extents(), []
+        for run in sorted(stored.keys() - extents.superseded(stored), key=lambda it: (stored[it], it.key)):
+            if is_worth_taking(run, stored[run]):
+                if self._tries[run.key] < _TRIES:
+                    wanted.append(run)
+                else:
+                    await self._catalog.drop(run)
+        return wanted
+
+    async def _open(self, download: Download) -> bool:
+        try:
+            await download.open()
+        except (Unavailable, OSError, Damaged) as error:
+            logger.info("the index's file %s was not copied: %s", download.stored.name, error)
+            return False
+        return True
+
+    async def _fill(self) -> None:
+        now = asyncio.get_running_loop().time
+        read_at = now()
+
+        async def take(step: tuple[int, range, Download]) -> None:
+            nonlocal read_at
+            _, blocks, download = step
+            pauses = takewhile(lambda _: now() < read_at + _PATIENCE_SECONDS, repeat(_PAUSE_SECONDS))
             try:
-                await fetch(self._peers, *source, extent, scratch)
-                await self._shard.adopt(extent, scratch)
-            except (Unavailable, OSError) as error:
-                logger.info("the index's file %s was not copied: %s", extent.name(), error)
-                scratch.unlink(missing_ok=True)
+                if self._shard.uses(download.run):
+                    await retry(partial(download.fill, blocks), pauses, Unavailable)
+                    read_at = now()
+                if self._shard.uses(download.run) and download.run.fetch and not download.missing_fraction:
+                    download.finish()
+                    self._shard.note_whole(download.run)
+            except (Unavailable, OSError, Damaged) as error:
+                logger.info("the index's file %s was not copied: %s", download.stored.name, error)
+                self._shard.give_up(download.run)
 
-    def _others(self) -> list[Node]:
-        live = self._peers.live
-        shares = [it for it in (*live.map.index, *live.map.next_index) if it.slots & self._slots]
-        nodes = {live.node(id): None for it in shares for id in it.holders if id != live.me.id}
-        return [node for node in nodes if not self._peers.is_suspect(node, "index")]
+        while downloads := list(self._downloads):
+            steps = sorted(((*step, it) for it in downloads for step in it.steps()), key=lambda it: it[0])
+            await map_limited(take, steps, _BACKGROUND_READS)
+            for each in downloads:
+                self._downloads.remove(each)
+                each.remove()
+                with suppress(Unavailable):
+                    await self._drop_if_spoilt(each)
 
-    async def _ask(self, node: Node) -> Offer:
-        with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(_OFFER_SECONDS):
-                return await OFFER.call(self._peers, node, self._history)
-        return {self._folder.name: None}
-
-
-async def runs_on(peers: Peers, node: Node) -> list[Listed]:
-    with suppress(Unavailable, TimeoutError):
-        async with asyncio.timeout(_OFFER_SECONDS):
-            return [] if peers.is_suspect(node, "home") else await RUNS.call(peers, node, None)
-    return []
-
-
-async def fetch(peers: Peers, node: Node, folder: str, extent: Extent, scratch: Path) -> None:
-    """A run's own checksums show whether it came whole. Each step is synced, so others' fsyncs never wait long."""
-
-    async def read(part: int) -> bytes:
-        return await READ.call(peers, node, (folder, extent, part * protocol.PART_BYTES))
-
-    def write(parts: list[bytes]) -> None:
-        file.writelines(parts)
-        file.flush()
-        os.fdatasync(file.fileno())
-
-    steps = (map_limited(read, range(first, first + _STEP_PARTS)) for first in count(0, _STEP_PARTS))
-    with await asyncio.to_thread(lambda: scratch.open("wb")) as file:
-        parts = await next(steps)
-        while any(parts):
-            writing = spawn(asyncio.to_thread(write, parts))
-            try:
-                parts = await next(steps)
-            finally:
-                await writing
+    async def _drop_if_spoilt(self, download: Download) -> None:
+        if download.is_spoilt:
+            logger.warning("the index's stored run %s is lost, or of another log", download.stored.name)
+            await self._catalog.drop(download.stored)

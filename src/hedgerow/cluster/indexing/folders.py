@@ -1,7 +1,4 @@
-"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots.
-
-Spare runs lie in `repair/index/`, in a folder with no slots.
-"""
+"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots."""
 
 import asyncio
 from collections import Counter
@@ -10,7 +7,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from hedgerow.cluster.indexing.protocol import Listed
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.settings.config import Node
 from hedgerow.index import histories, run
@@ -19,46 +15,32 @@ from hedgerow.index.slots import Slots
 from hedgerow.storage import own_files
 
 _HALF = 8
-_SPARES = "repair/index"
+_OLD_SPARES = "repair/index"
+"""Up to 0.8.0, voters kept copies of small runs there."""
 _ENDING_SECONDS = 3
 """The index's process has ended by then."""
 
 
-def name_of(history: str, slots: Slots = 0) -> str:
-    return f"{history[:_HALF]}{slots:08x}"
+def path_of(me: Node, history: str, slots: Slots) -> Path:
+    return Path(me.data, "index", f"{history[:_HALF]}{slots:08x}")
 
 
 def slots_of(folder: str) -> Slots:
     return int(folder[_HALF:], 16)
 
 
-def as_spare(listed: Listed) -> Listed:
-    return listed._replace(folder=name_of(listed.folder))
-
-
-def path_of(me: Node, listed: Listed) -> Path:
-    return Path(me.data, "index" if slots_of(listed.folder) else _SPARES, listed.folder, listed.extent.name())
-
-
-def prepare_for_spare(path: Path) -> Path:
-    """Returns a scratch file's path. The spares of other histories go."""
-    for folder in reversed(path.parents[:3]):
-        folder.mkdir(exist_ok=True)
-    histories.remove_all(path.parents[1], but=path.parent.name)
-    return path.with_name("copy.tmp")
-
-
-def all_runs(me: Node) -> list[Listed]:
-    return _runs_in(_folders(me)) + spare_runs(me)
-
-
-def spare_runs(me: Node) -> list[Listed]:
-    return _runs_in(own_files.folders(Path(me.data, _SPARES), histories.NAME))
+def runs_in(folder: Path) -> list[tuple[Extent, int]]:
+    """With the size of each."""
+    found = []
+    for path in own_files.files(folder, run.NAME):
+        with suppress(OSError):
+            found.append((Extent.of(path.name), path.stat().st_size))
+    return found
 
 
 def prepare(me: Node, history: str, slots: Slots) -> Path:
     """A new folder starts with links to the node's runs that have any of its slots. A shard tests what it finds."""
-    folder, others = Path(me.data, "index", name_of(history, slots)), _folders(me)
+    folder, others = path_of(me, history, slots), _folders(me)
     with suppress(OSError):  # What is not linked is copied.
         folder.mkdir(parents=True)
         for other in others:
@@ -96,17 +78,8 @@ async def remove_when_unused(live: LiveMap) -> NoReturn:
         await asyncio.sleep(_ENDING_SECONDS)
         await asyncio.to_thread(remove, live.me)
 
+    await asyncio.to_thread(histories.remove_all, Path(live.me.data, _OLD_SPARES))
     await live.run_with(lambda: not live.me.index or None, clear)
-
-
-def _runs_in(folders: list[Path]) -> list[Listed]:
-    found = []
-    for folder in folders:
-        for path in own_files.files(folder, run.NAME):
-            with suppress(OSError), path.open("rb", buffering=0) as file:
-                seed = int.from_bytes(file.read(8), "little")
-                found.append(Listed(folder.name, Extent.of(path.name), seed, path.stat().st_size))
-    return sorted(found)
 
 
 def _folders(me: Node) -> list[Path]:

@@ -116,10 +116,16 @@ class Holders:
         async def others() -> Answer:
             return await first_answer([partial(answer_of, node) for node in nodes[1:]], _HEDGE_SECONDS)
 
-        first = partial(answer_of, nodes[0], call)
+        first, began = partial(answer_of, nodes[0], call), self._now()
         if len(nodes) == 1 or (call.done() and not call.exception()):
             return await first()
-        return await first_answer([first, others], self._hedging.delay(seconds_left))
+        try:
+            return await first_answer([first, others], self._hedging.delay(seconds_left))
+        except Unavailable:
+            if self._now() < began + _HEDGE_SECONDS:
+                raise
+        # One that failed early may have come back while the others were tried.
+        return await first_answer([partial(answer_of, node) for node in nodes], _HEDGE_SECONDS)
 
     def _expected(self, node: Node, now: float, beat_seconds: float) -> float:
         seconds = (delay := self._delays[node.name]).expected(now)

@@ -3,10 +3,10 @@
 import asyncio
 import logging
 from contextlib import suppress
-from time import monotonic
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import answering, folders
+from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
@@ -15,72 +15,83 @@ from hedgerow.index import histories
 from hedgerow.index.feed import Log
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
-from hedgerow.util.tasks import abandon, spawn
+from hedgerow.util.tasks import spawn
 
 _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 1
-_CATCH_UP_SECONDS = 1
-_COPY_SECONDS = 600
-"""A shard that loses files copies them at most this often, since the copies may be damaged too."""
+_COPY_SECONDS = 1
+"""A shard that is behind looks for stored runs this often."""
+_NEAR_SEGMENTS = 1024
+"""A shard that hears of writes, and lacks no more than this, looks for none."""
 
 logger = logging.getLogger(__name__)
 
 
 class Holding:
-    def __init__(self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers) -> None:
+    def __init__(
+        self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers, catalog: Catalog
+    ) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
         self.feed = HearingFeed(log, slots, helpers)
-        self.shard = Shard(self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._stop_copying)
+        self.shard = Shard(
+            self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._distrust, find_runs=self._copy
+        )
         self.answerer = answering.Answerer(self.feed, self.shard)
-        self._copier = Copier(peers, history, slots, self.shard, self.folder)
-        self._furthest = 0
+        self._slots, self._catalog = slots, catalog
+        self._copier = Copier(catalog, slots, self.shard, self.folder)
+        self._now = asyncio.get_running_loop().time
+        self._furthest, self._next_copy = 0, 0.0
         self._may_copy = True
-        self._copying: list[asyncio.Task[None]] = []
+        self._is_dropped = self._must_discard = False
         self._is_watched = asyncio.Event()
+
+    @property
+    def position(self) -> int:
+        """How far it has the log in its own files and memory. It may answer for more, but slowly."""
+        return max(self.shard.position - self._copier.missing_segments(), 0)
 
     async def drop(self) -> None:
         """Once `follow` has ended. A question in progress is answered from what it had, or fails."""
+        self._is_dropped = True
         self.feed.close()
         await self.shard.rebuild()
         await asyncio.to_thread(histories.remove_all, self.folder)
 
+    async def rebuild(self) -> None:
+        await self.shard.rebuild()
+        await self._discard()
+
     async def follow(self) -> None:
         """Keep up with the log between questions, so that the shard can take over from another zone's at once."""
-        warming, next_copy = None, 0.0
-        while True:
-            before = self.shard.position
-            try:
-                await self.shard.advance()
-            except Unavailable as error:
-                logger.warning("the index waits at segment %d: %s", before, error)
-            else:
-                position = self.shard.position
-                has_lost_files = self._furthest - position > answering.MAX_LAG
-                is_behind = self.feed.wanted - position > answering.MAX_LAG
-                self._may_copy |= self.feed.is_live and not is_behind
-                if (
-                    (not warming or has_lost_files or is_behind)
-                    and self._may_copy
-                    and monotonic() > next_copy
-                ):
-                    await self._copy()
-                    next_copy = monotonic() + (_COPY_SECONDS if has_lost_files else _CATCH_UP_SECONDS)
-                warming = warming or spawn(self.shard.warm())
-            self._furthest = max(self._furthest, self.shard.position)
-            is_level = self.feed.is_live and self.shard.position >= self.feed.wanted
-            if (taken := self.shard.position - before) < 128 and is_level:
-                await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
-            elif taken <= 0:
-                await asyncio.sleep(_FOLLOW_SECONDS)
+        warming = None
+        try:
+            while True:
+                before = self.shard.position
+                try:
+                    await self._discard()
+                    await self.shard.advance()
+                except Unavailable as error:
+                    logger.warning("the index waits at segment %d: %s", before, error)
+                else:
+                    warming = warming or spawn(self.shard.warm())
+                is_level = self.feed.is_live and self.shard.position >= self.feed.wanted
+                if (taken := self.shard.position - before) < 128 and is_level:
+                    await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
+                elif taken <= 0:
+                    await asyncio.sleep(_FOLLOW_SECONDS)
+        finally:
+            self._copier.stop()
 
     async def _copy(self) -> None:
-        self._copying = [copying := asyncio.create_task(self._copier.copy())]
-        try:
-            await asyncio.wait(self._copying)
-        finally:
-            abandon(self._copying)
-        if not copying.cancelled():
-            copying.result()
+        """Before each read of the log, which stored runs may spare it."""
+        position = self.shard.position
+        self._furthest = max(self._furthest, position)
+        if self.feed.is_live and self._furthest == position >= self.feed.wanted - _NEAR_SEGMENTS:
+            self._may_copy |= bool(position) and not self._must_discard
+        elif self._may_copy and self._now() >= self._next_copy:
+            with suppress(Unavailable):
+                await self._copier.copy()
+            self._next_copy = self._now() + _COPY_SECONDS
 
     async def _pause(self, seconds: float) -> None:
         """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""
@@ -92,9 +103,14 @@ class Holding:
     def watch(self) -> int:
         """Its position."""
         self._is_watched.set()
-        return self.shard.position
+        return self.position
 
-    def _stop_copying(self) -> None:
-        """The others may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
-        self._furthest, self._may_copy = 0, False
-        abandon(self._copying)
+    def _distrust(self) -> None:
+        """The stored runs may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
+        self._furthest, self._may_copy, self._must_discard = 0, False, not self._is_dropped
+        self._copier.stop()
+
+    async def _discard(self) -> None:
+        if self._must_discard:
+            await self._catalog.discard(self._slots)
+            self._must_discard = False

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
-from typing import NamedTuple, TypeAlias, TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -15,28 +15,13 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import Claims, Matches, squeeze_matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import NO_MATCHES
-from hedgerow.index.run import Extent
 from hedgerow.index.slots import Slots
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
-Offer: TypeAlias = dict[str, list[Extent] | None]
-"""By folder: the runs that may be copied, or None until its shard has tested them."""
-
-
-class Listed(NamedTuple):
-    """A run's file on some machine. Nobody has tested it against the log."""
-
-    folder: str
-    extent: Extent
-    seed: int
-    size_bytes: int
-
 
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
-PART_BYTES = 2 << 20
-"""Of a run, in one read."""
 OVERHEAD_BYTES = 500
 """Of keeping a segment's claims in memory."""
 
@@ -171,7 +156,3 @@ IS_MARKED = Method[None, bool]("home", "is_marked")
 CRAMPED = Method[None, list[Slots]]("home", "cramped")
 """Those of its shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")
-OFFER = Method[str, Offer]("index", "offer")
-RUNS = Method[None, list[Listed]]("home", "index_runs")
-READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
-"""Not the index's process, which is answering for two while another copies its runs."""

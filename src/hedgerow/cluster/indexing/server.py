@@ -14,9 +14,10 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import folders, protocol
 from hedgerow.cluster.indexing.answering import Answerer
+from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
-from hedgerow.cluster.indexing.protocol import Addressed, Announcement, Offer
+from hedgerow.cluster.indexing.protocol import Addressed, Announcement
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Log
@@ -28,10 +29,10 @@ Asked = TypeVar("Asked", protocol.Questions, protocol.Crowd)
 
 
 class ShardServer:
-    def __init__(self, peers: Peers, history: str, incarnation: str, log: Log) -> None:
+    def __init__(self, peers: Peers, history: str, incarnation: str, log: Log, catalog: Catalog) -> None:
         self._peers, self._live = peers, peers.live
         self._history, self._incarnation = history, incarnation
-        self._log, self._helpers = log, Helpers(peers, incarnation, log)
+        self._log, self._helpers, self._catalog = log, Helpers(peers, incarnation, log), catalog
         self._holdings = {slots: self._open(slots) for slots in self._given()}
         folders.remove(self._live.me, but=[it.folder for it in self._holdings.values()])
 
@@ -39,11 +40,10 @@ class ShardServer:
         return {
             **protocol.ASK.served_by(partial(self._answer, Answerer.answer)),
             **protocol.CROWD.served_by(partial(self._answer, Answerer.crowd)),
-            **protocol.REBUILD.served_by(lambda asked: self._holding(asked).shard.rebuild()),
+            **protocol.REBUILD.served_by(lambda asked: self._holding(asked).rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(self._position),
             **protocol.HELD.served_by(self._held),
-            **protocol.OFFER.served_by(self._offer),
         }
 
     def hints(self) -> Mapping[str, Hint]:
@@ -79,7 +79,7 @@ class ShardServer:
         return self._live.map.index_shares(self._live.me.id)
 
     def _open(self, slots: Slots) -> Holding:
-        return Holding(self._peers, self._history, slots, self._log, self._helpers)
+        return Holding(self._peers, self._history, slots, self._log, self._helpers, self._catalog)
 
     async def _answer(self, work: Callable[[Answerer, Asked], Awaitable[T]], asked: Asked) -> T:
         await self._live.confirm(asked.voters_term)
@@ -101,8 +101,4 @@ class ShardServer:
         return min((it.watch() if (it := self._holdings.get(slots)) else 0 for slots in owed), default=None)
 
     async def _held(self, _: None) -> dict[Slots, int]:
-        return {slots: it.shard.position for slots, it in self._holdings.items()}
-
-    async def _offer(self, history: str) -> Offer:
-        holdings = self._holdings.values() if history == self._history else ()
-        return {it.folder.name: it.shard.offer() for it in holdings}
+        return {slots: it.position for slots, it in self._holdings.items()}

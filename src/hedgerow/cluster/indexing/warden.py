@@ -20,6 +20,8 @@ from hedgerow.util.tasks import spawn
 _ROUND_SECONDS = 1
 _SILENT_ROUNDS = 5
 """Rounds are counted, and not seconds, so that a pause of the warden's own condemns nobody."""
+_URGENT_ROUNDS, _URGENT_SECONDS = 2, 0.25
+"""All writes wait for a share whose holders are all silent. So it gets new ones after fewer and quicker rounds."""
 _STUCK_ROUNDS = 30
 """For an index that gets nowhere on a machine that answers. Its process may be starting."""
 _STEADY_ROUNDS = 60
@@ -40,10 +42,12 @@ class _Watched:
     silent_rounds: int = 0
     stuck_rounds: int = 0
     steady_rounds: int = _STEADY_ROUNDS
+    is_given_up: bool = False
+    """Whether it has been silent since a share of the index was found lost."""
 
     @property
     def is_absent(self) -> bool:
-        return self.silent_rounds >= _SILENT_ROUNDS or self.stuck_rounds >= _STUCK_ROUNDS
+        return self.is_given_up or self.silent_rounds >= _SILENT_ROUNDS or self.stuck_rounds >= _STUCK_ROUNDS
 
 
 class Warden:
@@ -66,6 +70,8 @@ class Warden:
             if self._is_leading():
                 with suppress(Unavailable):
                     await self._step(is_starting=now() - started < _START_SECONDS)
+                if self._longest_outage() == 1 and now() - started >= _START_SECONDS:
+                    due = min(due, now() + _URGENT_SECONDS)
             else:
                 self._watched.clear()
                 self._ends.clear()
@@ -78,8 +84,14 @@ class Warden:
         nodes = {it.id: self._live.node(it.id) for it in machines if it.state not in ("joining", "retired")}
         watched = self._watched = {id: self._watched.get(id) or _Watched() for id in nodes}
         await asyncio.gather(*(self._watch(nodes[id], it) for id, it in watched.items()))
+        if machines != self._live.map.machines:
+            return
+        is_urgent = self._longest_outage() >= (_SILENT_ROUNDS if is_starting else _URGENT_ROUNDS)
+        for it in watched.values():
+            it.is_given_up |= is_urgent and it.silent_rounds >= _URGENT_ROUNDS
+            it.steady_rounds = 0 if it.is_absent else it.steady_rounds + 1
         unheard = [it for it in watched.values() if it.is_marked is None]
-        if machines != self._live.map.machines or any(is_starting or not it.is_absent for it in unheard):
+        if not is_urgent and any(is_starting or not it.is_absent for it in unheard):
             return
         old = self._live.map
         fitness = shares.Fitness(
@@ -95,6 +107,12 @@ class Warden:
         )
         if new != (old.index, old.next_index) and await self._live.commit(changes.with_index(old, *new)):
             logger.info("the index is on %s", _described(self._live.map))
+
+    def _longest_outage(self) -> int:
+        """The rounds for which all holders of some share have been silent."""
+        silences = {id: it.silent_rounds for id, it in self._watched.items()}
+        shares = self._live.map.index
+        return max((min((silences.get(id, 0) for id in it.holders), default=0) for it in shares), default=0)
 
     async def _watch(self, node: Node, it: _Watched) -> None:
         before, it.positions = it.positions, {}
@@ -112,7 +130,7 @@ class Warden:
             before.get(slots, 0) == it.positions.get(slots, 0) < self._ends[0] for slots in owed
         )
         it.stuck_rounds = it.stuck_rounds + 1 if is_stuck else 0
-        it.steady_rounds = 0 if it.is_absent else it.steady_rounds + 1
+        it.is_given_up &= it.silent_rounds > 0
 
     async def _size(self, node: Node, it: _Watched) -> None:
         """It may take longer than a round."""

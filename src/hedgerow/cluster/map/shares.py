@@ -73,6 +73,7 @@ def stepped(map: Map, fitness: Fitness, is_whole: Callable[[str, int], bool]) ->
     """The next `index` and `next_index`. Nobody loses a share until all who are to hold its slots have them whole.
 
     An unsteady holder keeps its place beside its stand-in, so that it copies nothing after a reboot.
+    Where all holders are absent, the new ones join at once, since they can answer from the stored runs.
     """
     plan = planned(map, fitness)
     ready = [it for it in plan if it.holders and all(is_whole(id, it.slots) for id in it.holders)]
@@ -82,7 +83,8 @@ def stepped(map: Map, fitness: Fitness, is_whole: Callable[[str, int], bool]) ->
     index, coming = [], []
     for old, new in zip(map.index, plan, strict=True):
         holders = [id for id in old.holders if new not in ready or id in new.holders or id in awaited]
-        holders += [id for id in new.holders if id not in holders and is_whole(id, new.slots)]
+        is_lost = all(id in fitness.absent for id in old.holders)
+        holders += [id for id in new.holders if id not in holders and (is_lost or is_whole(id, new.slots))]
         index.append(Share(new.slots, tuple(holders)))
         if learners := tuple(id for id in new.holders if id not in holders):
             coming.append(Share(new.slots, learners))

@@ -22,9 +22,10 @@ from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.folders import remove_when_unused
 from hedgerow.cluster.indexing.home import home_handlers
-from hedgerow.cluster.indexing.spares import keep_spares
+from hedgerow.cluster.indexing.storing import store_runs
 from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
@@ -113,8 +114,9 @@ async def run_index(
     await when_available(watcher.check_disk)
     identity = await when_available(partial(open_store, refs, objects))
     watcher.opened(identity)
-    log = Log(BoundRefs(refs, identity.record), objects, 0, partial(log_entries, refs))
-    server = ShardServer(peers, identity.history.mark.history, identity.store.name, log)
+    catalog = Catalog(BoundRefs(refs, identity.record), objects)
+    log = Log(*catalog, 0, partial(log_entries, refs))
+    server = ShardServer(peers, identity.history.mark.history, identity.store.name, log, catalog)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     if not identity.role:  # The process starts again when the restore ends.
         await server.follow()
@@ -201,7 +203,12 @@ async def run_keeper(
                 live.run_with(
                     lambda: me in bundlers() or None, lambda _: Bundler(opened, me.name, slack).run()
                 ),
+                store(opened),
             )
+
+    async def store(engine: Engine) -> None:
+        history = (await when_available(partial(open_store, refs, engine.objects))).history.mark.history
+        await store_runs(live, history, Catalog(engine.refs, engine.objects), engine.log)
 
     async def maintain(engine: Engine, rank: int) -> None:
         # Before an epoch passes, which would hide that the refs have gone back in time.
@@ -225,7 +232,7 @@ async def run_keeper(
         None if cluster.s3 else roll,
     )
     noting = note_stale_journals(me, refs, partial(open_objects, cluster, me, peers))
-    await asyncio.gather(keeping, noting, collect(), remove_when_unused(live), keep_spares(peers))
+    await asyncio.gather(keeping, noting, collect(), remove_when_unused(live))
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:

@@ -164,7 +164,22 @@ static int search_entries(const Source *source, const Pass *passes, size_t count
     return DONE;
 }
 
+static int survey(const Run *run, const Queries *queries, const Blocks *blocks) {
+    for (const Query *query = queries->first; query < queries->end; query++) {
+        Pass pass;
+        Spill spill = {query, tags_offset(run, query->key)}, *spill_end = &spill + 1;
+        while (spill_end > &spill && !lacks(blocks, spill.offset, LINE_BYTES)) {
+            Pass *pass_end = &pass;
+            spill_end = &spill;
+            if (spill.offset >= run->ids.end || !visit(run, query, spill.offset, &pass_end, &spill_end)) return DAMAGED;
+            for (; pass.matches; pass.matches &= pass.matches - 1) lacks(blocks, first_line(&run->ids, &pass), LINE_BYTES);
+        }
+    }
+    return DONE;
+}
+
 int ids_probe(const Source *source, const Queries *queries, Probe *probe) {
+    if (probe->blocks) return survey(source->run, queries, probe->blocks);
     probe->passes.used = 0;
     int outcome = search_tags(source->run, queries, probe);
     const Pass *pass = (Pass *)probe->passes.bytes, *end = pass + probe->passes.used / sizeof(Pass);

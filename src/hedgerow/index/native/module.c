@@ -298,13 +298,32 @@ static PyObject *search(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *survey(PyObject *self, PyObject *args) {
+    Source source = {0};
+    Py_buffer keys = {0}, details = {0}, states = {0};
+    int exact, outcome;
+    u64 bits;
+    PyObject *result = NULL;
+    if (PyArg_ParseTuple(args, "O&O&O&pKw*", as_run, &source.run, as_words, &keys, as_words, &details, &exact, &bits, &states)) {
+        Asked asked = {keys.buf, details.buf, keys.strides[0], details.strides[0], Py_MIN(keys.shape[0], details.shape[0]), exact ? IDS : VALUES};
+        source.slots = contents_of(&source)->slots;
+        Py_BEGIN_ALLOW_THREADS
+        outcome = run_survey(&source, &asked, &(Blocks){states.buf, states.len, bits});
+        Py_END_ALLOW_THREADS
+        result = succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
+    }
+    PyBuffer_Release(&keys); PyBuffer_Release(&details); PyBuffer_Release(&states);
+    return result;
+}
+
 static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear", clear, METH_VARARGS},
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
                                 {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
                                 {"unite", unite, METH_VARARGS},         {"word", word, METH_VARARGS},
                                 {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS},
                                 {"load", load_run, METH_VARARGS},       {"release", release, METH_O},
-                                {"free_released", free_released, METH_NOARGS}, {NULL}};
+                                {"survey", survey, METH_VARARGS},       {"free_released", free_released, METH_NOARGS},
+                                {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

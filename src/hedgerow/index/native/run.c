@@ -211,3 +211,13 @@ int chain_probe(Source *sources, int count, const Asked *asked, Buffer *found, i
     errno = error;
     return outcome;
 }
+
+int run_survey(Source *source, const Asked *asked, const Blocks *blocks) {
+    Query *sorted = malloc((asked->count + 1) * sizeof(Query));
+    if (!sorted) return FAILED;
+    size_t starts[SLOTS + 1];
+    sort_queries(asked, sorted, starts);
+    int outcome = source_probe(source, sorted, starts, asked->kind, &(Probe){.blocks = blocks});
+    free(sorted);
+    return outcome;
+}

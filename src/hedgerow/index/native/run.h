@@ -17,7 +17,7 @@ typedef struct {
     u32 fence_ends[SLOTS];
     u64 check;
 } Header;
-_Static_assert(sizeof(Header) % LINE_BYTES == 0, "lines must be aligned");
+_Static_assert(sizeof(Header) == 7 * LINE_BYTES, "lines must be aligned, and ../run.py has this size");
 
 /* `lines` are those of one slot, and a chunk is the keys that share `chunk_bits` top bits. */
 typedef struct { u64 chunk_bits, lines, step, key_bits, position_bits, entry_bytes, line_entries, reciprocal;
@@ -63,12 +63,25 @@ static inline u64 slot_count(const Run *run) { return __builtin_popcount(run->he
 
 /* ---- Probing ---- */
 
+/* Of a file that is still being fetched: a byte for each block, which says whether it has come, or is now needed. */
+typedef struct { u8 *states; u64 count, bits; } Blocks;
+enum { ABSENT, PRESENT, NEEDED };
+
+/* Whether any of these bytes have yet to come. Their blocks are then marked. */
+static inline int lacks(const Blocks *blocks, u64 offset, u64 bytes) {
+    int is_lacking = 0;
+    for (u64 at = offset >> blocks->bits; at < blocks->count && at << blocks->bits < offset + bytes; at++)
+        if (blocks->states[at] != PRESENT) blocks->states[at] = NEEDED, is_lacking = 1;
+    return is_lacking;
+}
+
 /* What one probe keeps from run to run. */
 typedef struct {
     Buffer *found, passes, spills;
     int is_cold; /* The last batch of reads seems to have waited for the disk. */
     u64 asked_pages; /* Stands for those that were last asked of the disk. */
     int catches; /* SIGBUS is being caught. */
+    const Blocks *blocks; /* With these it finds no matches, and only marks the absent blocks that it would read next. */
 } Probe;
 
 #define BATCH 256
@@ -78,6 +91,7 @@ void run_lay_out(Run *run);
 u64 header_check(const Run *run);
 void read_ahead(const Run *run, u64 offset, u64 bytes);
 u64 nanoseconds(void);
+int run_survey(Source *source, const Asked *asked, const Blocks *blocks);
 static inline size_t batch_size(const Probe *probe) { return probe->is_cold ? BATCH : BURST; }
 static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads; }
 

@@ -132,6 +132,22 @@ static int read_entries(const Source *source, const Batch *batch, Probe *probe) 
     return DONE;
 }
 
+/* It needs all the fences of the slot, which are few. */
+static int survey(const Run *run, int slot, Batch *batch, Probe *probe) {
+    const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
+    u64 start = run->values.fences_at + first_fence(run, slot) * sizeof(Fence);
+    int is_lacking = lacks(probe->blocks, start, (block_count(run, slot) + 1) * sizeof(Fence));
+    if (is_lacking) return DONE;
+    find_blocks(run, slot, batch, probe);
+    for (size_t i = 0; i < batch->count; i++)
+        is_lacking |= lacks(probe->blocks, run->values.coverage_at + fences[batch->blocks[i]].coverage, MOST_COVERAGE_BYTES + 1);
+    if (is_lacking) return DONE;
+    if (read_coverage(run, slot, batch, probe) != DONE) return DAMAGED;
+    for (const Hit *hit = batch->hits; hit < batch->hits + batch->hit_count; hit++)
+        lacks(probe->blocks, run->values.entries_at + hit->start, hit->end - hit->start);
+    return DONE;
+}
+
 /* With `met`, it reads no entries, and appends the queries that would need them. */
 static int search(const Source *source, const Queries *queries, Probe *probe, Query **met) {
     Batch batch;
@@ -140,6 +156,10 @@ static int search(const Source *source, const Queries *queries, Probe *probe, Qu
         for (batch.queries = next; next < queries->end && next < batch.queries + BATCH && slot_of(next->key) == slot;) next++;
         batch.count = next - batch.queries;
         if (!block_count(source->run, slot)) continue;
+        if (probe->blocks) {
+            if (survey(source->run, slot, &batch, probe) != DONE) return DAMAGED;
+            continue;
+        }
         u64 began = nanoseconds();
         find_blocks(source->run, slot, &batch, probe);
         int outcome = read_coverage(source->run, slot, &batch, probe);

@@ -1,0 +1,159 @@
+"""The pause when all machines lose power, and a minority, with all holders of one share of the index, come back empty.
+
+    python benchmarks/index_recovery.py local DIR [--nodes 13] [--rows 20000000 --rows 200000000]
+    python benchmarks/index_recovery.py watch URL PIN
+
+`local` runs a cluster on this machine, which must be Linux, and grows one store through the sizes.
+`watch` is for separate machines. Start it before the power goes, with a pin that `hedgerow bench --load-only` has
+printed and with HEDGEROW_TOKEN. It prints the Unix time at which each kind of call first worked again.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import click
+import psutil
+import pyarrow as pa
+
+import hedgerow
+from hedgerow.cluster import local
+
+ROWS = 10_000
+PATIENCE_SECONDS = 200
+
+
+class Calls:
+    """Each checks its answer. The write's rows are half new, and half old ones from all over the store."""
+
+    def __init__(self, url, token, pin):
+        self.url, self.token, self.pin, self.run = url, token, pin, os.urandom(4).hex()
+        snapshot, shards = (store := self.connect()).snapshot(pin), 50
+        firsts = (next(iter(snapshot.scan(shard=(at, shards)))) for at in range(shards))
+        self.old = pa.concat_tables([pa.table(it).slice(0, ROWS // 2 // shards) for it in firsts])
+        self.ids, self.count = self.old["id"].to_pylist(), snapshot.count()
+        store.create_branch(f"{self.run}/trunk", source=pin)
+
+    def connect(self):
+        return hedgerow.connect(self.url, token=self.token)
+
+    def branch(self, store):
+        store.create_branch(name := f"{self.run}/{os.urandom(4).hex()}", source=self.pin)
+        store.delete_branch(name)
+
+    def scan(self, store):
+        assert next(iter(store.snapshot(self.pin).scan(["id"])))["id"][0].as_py() == self.ids[0]
+
+    def look_up(self, store):
+        assert store.snapshot(self.pin).get(self.ids[::10], ["id"])["id"].to_pylist() == self.ids[::10]
+
+    def cycle(self, store):
+        branch = store.create_branch(name := f"{self.run}/{os.urandom(4).hex()}", source=f"{self.run}/trunk")
+        new = pa.array([f"{name}-{it}" for it in range(len(self.old))], self.old["id"].type)
+        rows = pa.concat_tables([self.old, self.old.set_column(self.old.column_names.index("id"), "id", new)])
+        assert branch.import_rows(rows).added == len(new)
+        assert store.merge(name, into=f"{self.run}/trunk").added == len(new)
+
+    def resumed(self):
+        """When each kind first succeeds."""
+
+        def wait_for(call):
+            deadline = time.time() + PATIENCE_SECONDS
+            while time.time() < deadline:
+                with suppress(hedgerow.Unavailable):
+                    call(self.connect())
+                    return call.__name__, time.time()
+                time.sleep(0.1)
+            raise TimeoutError(call.__name__)
+
+        with ThreadPoolExecutor(4) as pool:
+            return dict(pool.map(wait_for, [self.branch, self.scan, self.look_up, self.cycle]))
+
+
+def command(*words, **options):
+    words = [sys.executable, "-m", "hedgerow", *map(str, words)]
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def lose_power(folder, nodes):
+    """Returns the emptied machines. The others' files leave the page cache."""
+    map = local.current_map(folder)
+    names = [map.machine(it).name for it in map.index[-1].holders] + [it["name"] for it in nodes]
+    victims = [*dict.fromkeys(names)][: (len(nodes) - 1) // 2]
+    for node in nodes:
+        for process in (supervisor := psutil.Process(node["pid"]), *supervisor.children(recursive=True)):
+            with suppress(psutil.Error):
+                process.send_signal(signal.SIGKILL)
+    time.sleep(1)
+    for node in nodes:
+        if node["name"] in victims:
+            shutil.rmtree(node["data"])
+    for path in (it for node in nodes for it in Path(node["data"]).rglob("*") if it.is_file()):
+        with path.open("rb") as file:
+            os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return victims
+
+
+@click.group()
+def main():
+    pass
+
+
+@main.command("local")
+@click.argument("parent")
+@click.option("--nodes", default=13)
+@click.option("--rows", "sizes", default=[20_000_000], multiple=True)
+@click.option(
+    "--quiet-seconds", default=12, help="Between the load and the fault. With 0, the tail is at its longest."
+)
+@click.option("--check", is_flag=True, help="End with `hedgerow check`.")
+def run_locally(parent, nodes, sizes, quiet_seconds, check):
+    with tempfile.TemporaryDirectory(dir=parent) as name:
+        folder = Path(name)
+        try:
+            command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
+            for rows in sizes:
+                cluster = json.loads((folder / "cluster.json").read_text())
+                store, env = ("--store", cluster["url"]), os.environ | {"HEDGEROW_TOKEN": cluster["token"]}
+                load = "--base", "b", "--rows", rows, "--load-only", "--payload-bytes", 0, "--ids", "ordered"
+                command("bench", *store, *load, env=env)
+                calls = Calls(cluster["url"], cluster["token"], f"bench/base/b-ordered-0-at-{rows}")
+                time.sleep(quiet_seconds)
+                victims = lose_power(folder, cluster["nodes"])
+                with ThreadPoolExecutor(1) as pool:
+                    began, resumed = time.time(), pool.submit(calls.resumed)
+                    command("cluster", "up", folder)
+                    pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
+                print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
+            if check:
+                print(command("check", *store, env=env).decode())
+        finally:
+            command("cluster", "down", folder)
+            for log in sorted(folder.glob("*.log")):
+                print(log.read_text(), file=sys.stderr)
+
+
+@main.command()
+@click.argument("url")
+@click.argument("pin")
+def watch(url, pin):
+    calls = Calls(url, os.environ["HEDGEROW_TOKEN"], pin)
+    print("waiting for the power to go", flush=True)
+    store = hedgerow.connect(url, token=calls.token, timeout=2)
+    with suppress(hedgerow.Unavailable):
+        while store.snapshot(f"{calls.run}/trunk").count():
+            time.sleep(0.2)
+    print(json.dumps(calls.resumed()))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,54 @@
+# The index's runs are objects
+
+**Problem.** On 13 machines with 290 million rows, all lost power and six came back empty, with all three holders of one share. No write landed for 84 s, since that share was computed from the whole log. That grows with the store.
+The voters' [spares](spare-runs.md) covered only runs of small writes.
+
+## The limits
+
+A share of four has 3.5 bytes for each row of the store, and a link brings 300 MB/s. The log is read at about 4 million rows a second.
+
+| a new holder, by arithmetic | 200 million rows | 800 million | 8 billion |
+| --- | --- | --- | --- |
+| Reads the log | 50 s | 200 s | 33 min |
+| Copies its runs, and then answers | 2.3 s | 9 s | 93 s |
+| Copies their tags, which every search of 2,500 ids reads all over | 0.5 s | 1.9 s | 19 s |
+| Fetches one block of each run, for one id | Level | Level | Level |
+
+So copying is not enough, and a holder must answer from what it has. A large write still needs all tags, so at 8 billion rows it needs more shares.
+
+## The design
+
+- **The first holder's keeper stores each run,** in objects of 4 MiB under one `root/` key. So the collector, `check`, repair and backups needed no change, and the index's loop does nothing more.
+- **A record lists its objects as they are put,** each step under the fence of its own epoch. A lease would have held up the sweep for as long as a large run takes.
+- **A new holder makes a sparse file,** and fetches its two ends. Before each search, a native pass marks the blocks of 32 KiB that it would read and that are absent. It takes up to three rounds: tags, spilled tags, entries. The search itself is unchanged.
+- **The rest follows in the background,** tags first. Until a file is whole it is neither merged nor guided, and the holder does not count as whole for a move.
+- **A table is saved after 10 s** if it has 64 segments or 262,144 claims, even when no more come. Before, a table of large writes stayed open until it had 4 to 16 million claims, which for four shares is 4 to 16 s of reading.
+- **A share whose holders are all silent gets new ones after two rounds,** which enter the map at once.
+
+Copying between holders is deleted with the spares. It cost one hop less, but was a second way to do the same.
+
+## Why no "absent" is wrong
+
+| danger | answer |
+| --- | --- |
+| A block that has not come | It is fetched first. If that were missed, the zeros fail the run's own checksums: a planted fault shows it. |
+| Half stored | Nobody reads a record until it lists every part. |
+| Damaged, or of another log | Blocks have checksums, and a run's checkpoints are tested against the log. The record is dropped, and a holder stores its own. |
+| The store was put back to before a collection | The record is written first, then the run's holes are tested, and each later step is guarded by the record. So refs that have the record have those erasures, and a new holder reads no old block of the log. |
+| A restored backup | Its records and its log are of one instant. |
+| Another division into shares | A run says which slots it has, and any shard uses any run for those. |
+| Two builders | Both runs are facts. One is dropped only under a guard on those that cover it. Each storing has its own salt, so no retired name is listed again. |
+| `check` finds a copy wrong | The shard deletes its files and then all records of its slots. A keeper writes its record and then looks for the file again. |
+
+## Not chosen
+
+| | why |
+| --- | --- |
+| A remote read for each line that a search needs | A cycle seeks 2,500 ids in each of 10 to 50 runs. |
+| Whole objects for blocks | 2,500 old rows in one large run would fetch all of it. |
+| Finding absent blocks by page faults | One round trip for each. |
+| Storing only unmerged runs | Runs of a million claims are merged 32 at a time, so little is saved, and 8 billion rows would be 500 runs or more in each share. |
+
+## Found on the way
+
+A question failed though some holder was up at every moment: one was down when it was asked, and the other died while it was slow. A question that fails after a wait now goes round once more.

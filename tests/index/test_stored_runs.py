@@ -1,0 +1,260 @@
+"""A share whose holders all fail comes back from its stored runs, in a time that does not grow with the store."""
+
+import asyncio
+import random
+import shutil
+
+import pytest
+from index_world import simulator
+
+from hedgerow.cluster.indexing import folders, storing
+from hedgerow.cluster.indexing.catalog import extent_of
+from hedgerow.cluster.indexing.downloads import Download
+from hedgerow.index import cover, extents, slots, table
+from hedgerow.index.chain import Sources
+from hedgerow.index.run import Extent
+
+TABLE_WRITES = 32
+
+
+@pytest.fixture
+def simulate(tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "FULL_SEGMENTS", TABLE_WRITES // 4)
+
+    def run(story, seed=0):
+        async def patiently(network):
+            network.patience = 200
+            await story(network)
+
+        simulator(tmp_path, monkeypatch)(patiently, seed, zones=(1,) * 7)
+
+    return run
+
+
+async def fill(network, writes, rows=1):
+    front = network.front()
+    for _ in range(writes):
+        await network.write(front, network.random.sample(range(20_000), rows), dies=True)
+    await asyncio.sleep(30)
+
+
+def empty(network, names):
+    for name in names:
+        network.kill(name)
+        shutil.rmtree(network.folder / name, ignore_errors=True)
+    network.fetches = 0
+
+
+def hang_the_background(monkeypatch):
+    monkeypatch.setattr(Download, "fill", lambda *_: asyncio.Event().wait())
+
+
+def files_of(network, name):
+    return {
+        extent for folder in network.folder.glob(f"{name}/index/*") for extent, _ in folders.runs_in(folder)
+    }
+
+
+def assert_tidy(network):
+    """The stored runs are the first holders', and there are no other objects."""
+    held = {extent for it in network.map.index for extent in files_of(network, it.holders[0])}
+    assert sorted(map(extent_of, network.shelf.runs())) == sorted(held)
+    assert network.shelf.objects.stored.keys() == network.shelf.listed()
+
+
+@pytest.mark.parametrize("writes", [40, 400])
+@pytest.mark.parametrize("come_back", [True, False])
+def test_a_lost_share_is_computed_without_a_read_for_every_write(simulate, writes, come_back):
+    async def story(network):
+        network.ward()
+        await fill(network, writes)
+        empty(network, holders := network.map.index[0].holders)
+        if come_back:
+            network.boot(*holders)
+        await asyncio.sleep(15)
+        assert network.fetches < TABLE_WRITES
+        await network.work([network.front()], writes=5)
+        assert network.slowest < 1
+
+    simulate(story)
+
+
+def test_writes_go_on_without_the_holders_of_a_share(simulate):
+    async def story(network):
+        network.ward()
+        await fill(network, 40)
+        empty(network, network.map.index[0].holders)
+        await network.work([network.front()], writes=5)
+        assert network.slowest < 3
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_runs_that_have_not_been_copied_answer_from_their_objects(simulate, monkeypatch, is_planted):
+    """With the planted fault it searches the gaps, which then count as damage."""
+
+    async def story(network):
+        await fill(network, 200, rows=100)
+        await network.work([network.front()], 40)
+        await asyncio.sleep(30)
+        hang_the_background(monkeypatch)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(holders[0])
+        await asyncio.sleep(2)
+        holding, objects = network.holding(holders[0]), network.shelf.catalog.objects
+        assert holding.position < holding.shard.position == len(network.log)
+        objects.calls.clear()
+        await network.write(network.front(), [7])
+        assert objects.calls["get"] <= 3 * len(holding.shard.extents())
+        await network.work([network.front()], 30)
+        assert (network.fetches > 2 * TABLE_WRITES) == is_planted
+
+    if is_planted:
+        monkeypatch.setattr(Sources, "fetch_for", lambda *_: asyncio.sleep(0))
+    simulate(story)
+
+
+def test_only_the_first_holder_stores_and_what_is_merged_or_rebuilt_is_freed(simulate):
+    async def story(network):
+        await fill(network, 70)
+        await fill(network, 200)
+        assert_tidy(network)
+        assert network.shelf.retired
+        assert network.shelf.catalog.objects.calls["put"] == len(
+            network.shelf.retired | network.shelf.listed()
+        )
+        before = network.shelf.listed()
+        await network.front().rebuild()
+        await asyncio.sleep(60)
+        assert_tidy(network)
+        assert not before & network.shelf.listed()
+
+    simulate(story)
+
+
+def test_another_holder_stores_for_one_that_has_died_half_way(simulate, monkeypatch):
+    async def story(network):
+        async def step(self, run, record, real=storing.Storer._step):
+            if record.objects and self._folder.is_relative_to(network.folder / first):
+                network.kill(first)
+                network.shelf.catalog.refs.failures = 1
+                asyncio.get_running_loop().call_later(0.1, setattr, network.shelf.catalog.refs, "failures", 0)
+            return await real(self, run, record)
+
+        first, *others = network.map.index[0].holders
+        monkeypatch.setattr(storing.Storer, "_step", step)
+        await fill(network, 100, rows=100)
+        assert first not in network.machines and not all(it.is_complete for it in network.shelf.runs())
+        await asyncio.sleep(150)
+        assert network.shelf.objects.stored.keys() == network.shelf.listed()
+        empty(network, others)
+        network.boot(first := others[0])
+        await network.work([network.front()], 5)
+        assert network.fetches < TABLE_WRITES
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("trouble", ["retired", "lost", "unreachable"])
+def test_a_run_that_goes_while_it_is_copied_costs_only_time(simulate, monkeypatch, trouble):
+    async def story(network):
+        async def wait(*arguments, real=Download.fill):
+            await resumed.wait()
+            await real(*arguments)
+
+        await fill(network, 100, rows=100)
+        resumed, (*_, last) = asyncio.Event(), network.map.index[0].holders
+        monkeypatch.setattr(Download, "fill", wait)
+        empty(network, [last])
+        network.boot(last)
+        await asyncio.sleep(2)
+        before = network.shelf.listed()
+        if trouble == "retired":
+            await fill(network, 300, rows=100)
+            assert not before & network.shelf.objects.stored.keys()
+        elif trouble == "lost":
+            network.shelf.objects.stored.clear()
+        else:
+            network.shelf.catalog.objects.failures = 1
+        resumed.set()
+        await asyncio.sleep(100)
+        assert network.holding(last).position == len(network.log)
+        assert trouble != "retired" or network.fetches < TABLE_WRITES
+        for copy in network.front().copies().values():
+            await network.work([copy], 5)
+        assert not [*network.folder.glob("*/index/*/*.part")]
+
+    monkeypatch.setattr(cover, "GUIDED_FAN_IN", 6)
+    simulate(story)
+
+
+def test_runs_that_an_older_release_left_are_stored_and_its_spares_go(simulate, monkeypatch):
+    async def story(network):
+        with monkeypatch.context() as patch:
+            patch.setattr(storing, "LEAST_SEGMENTS", 1000)
+            await fill(network, 100)
+        (spares := network.folder / "a0/repair/index" / ("0" * 16)).mkdir(parents=True)
+        (spares / Extent(1, 9, 1).name()).touch()
+        assert not network.shelf.runs()
+        network.boot()
+        await asyncio.sleep(10)
+        assert_tidy(network)
+        assert not spares.parent.exists()
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_failing_stores_two_builders_and_emptied_shares_hide_no_rival(simulate, monkeypatch, seed):
+    async def story(network):
+        async def work():
+            while not is_over:
+                await network.work([front], 2)
+                await asyncio.sleep(1)
+
+        draw, (refs, objects), is_over = network.random, network.shelf.catalog, False
+        network.ward()
+        front = network.front()
+        working = asyncio.create_task(work())
+        for step in range(12):
+            refs.failures, objects.failures = draw.choice([0, 0, 0.1]), draw.choice([0, 0.02, 0.3])
+            objects.seconds = draw.choice([0.002, 0.3, 3])
+            empty(network, draw.choice(network.map.index).holders[: draw.randint(0, 3)])
+            for name in draw.sample(sorted(stored := network.shelf.objects.stored), min(len(stored), 1)):
+                stored[name] = stored[name][::-1]
+            if step == 6:
+                for zone in "hij":
+                    network.set_state(f"{zone}0", "active")
+            await asyncio.sleep(draw.uniform(0, 5))
+            for name in sorted({it.id for it in network.map.machines} - {*network.machines}):
+                network.boot(name)
+            await asyncio.sleep(draw.uniform(0, 5))
+        refs.failures, objects.failures, objects.seconds, is_over = 0, 0, 0.002, True
+        await working
+        await asyncio.sleep(200)
+        assert network.shelf.objects.stored.keys() == network.shelf.listed()
+        stored = list(map(extent_of, network.shelf.runs()))
+        assert extents.news(Extent(1, len(network.log), slots.ALL), stored) < 2 * TABLE_WRITES
+        for copy in front.copies().values():
+            await network.work([copy], 2)
+
+    if seed % 2:
+        monkeypatch.setattr(storing, "_SLACK_SECONDS", 0)
+    simulate(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_sums_over_extents_agree_with_sets(seed):
+    def cells(*some):
+        return {
+            (slot, n) for it in some for slot in slots.members(it.slots) for n in range(it.first, it.last + 1)
+        }
+
+    draw = random.Random(seed)
+    new, *others = (Extent(*sorted(draw.choices(range(1, 9), k=2)), draw.randint(1, 7)) for _ in range(12))
+    lacked = [slot for slot, _ in cells(new) - cells(*others[:4])]
+    assert extents.news(new, others[:4]) == max(map(lacked.count, range(3)))
+    gone = extents.superseded(dict(enumerate(others)))
+    left = [it for at, it in enumerate(others) if at not in gone]
+    assert cells(*left) == cells(*others) and not extents.superseded(dict(enumerate(left)))
