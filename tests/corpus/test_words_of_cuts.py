@@ -387,10 +387,41 @@ def test_a_supervision_with_a_list_of_languages_is_copied(corpus):
     assert pin.digest() == corpus.store.copy("v1", hedgerow.connect(corpus.new())).digest()
 
 
-def test_rows_that_are_not_lhotses_go_as_they_are(corpus):
-    corpus.store.create_branch("main").import_rows({"id": ["a"], "text": ["old"], "custom": ["attic"]})
+def test_rows_with_no_repeat_go_as_they_are(corpus):
+    corpus.store.create_branch("main").import_rows({"id": ["a"], "text": ["old"], "room": ["attic"]})
     corpus.correct("new")
     assert "attic" in corpus.copy().export()
+
+
+@pytest.mark.parametrize("way", ["skipped columns", "an export of some columns", "a program"])
+def test_a_repeat_counts_though_no_other_column_shows_a_cut(corpus, way):
+    if way == "skipped columns":
+        corpus.load(cuts(SAID, **CUSTOM), types={"supervisions": "skip", "recording_id": "skip"})
+    elif way == "a program":
+        row = {"id": ["a"], "payload": [wav()], "text": ["Zelda"], "custom": [CUSTOM["custom"]]}
+        corpus.store.create_branch("main").import_rows(row)
+    else:
+        sender = Corpus(corpus.new()).load(cuts(SAID, **CUSTOM))
+        export_snapshot(sender.store.snapshot("main"), out := corpus.new(), columns=["text", "custom"])
+        import_corpus(corpus.store, out, "main")
+    receiver = corpus.copy()
+    assert "attic" in receiver.export()
+    for each in corpus, receiver:
+        each.correct("I am [name]")
+        each.refuses_copy()
+        for format in FORMATS:
+            each.refuses_export(format)
+            assert "zelda" not in each.export(format, words="columns")
+            assert "zelda" not in each.export(format, words="supervisions")
+            assert "zelda" in each.export(format, words="stored")
+    corpus.copy(as_stored=True).refuses_export()
+
+
+def test_an_alignment_of_replaced_words_is_dropped_from_any_row(corpus):
+    corpus.store.create_branch("main"), corpus.set(text="Zelda", alignment=[{"word": "Zelda", "at": 0.5}])
+    corpus.correct("X")
+    corpus.refuses_copy()
+    assert "zelda" not in corpus.export() and "'alignment' was dropped" in corpus.report.notes[0]
 
 
 @pytest.mark.parametrize("kind", [cuts, supervisions])
