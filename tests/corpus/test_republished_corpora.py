@@ -2,11 +2,11 @@
 
 import pyarrow as pa
 import pytest
-from corpora import parquet, wav, write
+from corpora import jsonl, parquet, wav, write
 from test_parts_against_decoding import lab  # noqa: F401
 
 import hedgerow
-from hedgerow.corpus import chunks
+from hedgerow.corpus import chunks, versions
 
 # ruff: noqa: F811
 WORDS = {
@@ -26,6 +26,69 @@ def test_the_import_stops(lab, kind):
         lab.load(old, on_progress=lambda _: write(lab.folder, changed))
     assert not lab.rows()
     assert "another" in [row["text"] for row in lab.load({}).values()]
+
+
+def described(kind):
+    """A corpus of 13 clips with a file of words for each, and the names of the last two files."""
+    clip, words = {
+        "beside": ("{}.wav", "{}.txt"),
+        "apart": ("wav/{}.wav", "txt/{}.txt"),
+        "microphones": ("wav/{}_mic1.wav", "txt/{}.txt"),
+        "nemo": ("{}.wav", "words_of_{}.txt"),
+    }[kind]
+    names = [(clip.format(f"c{n:02}"), words.format(f"c{n:02}")) for n in range(13)]
+    files = {clip: wav(n) for n, (clip, _) in enumerate(names)} | {words: "old" for _, words in names}
+    lines = ({"audio_filepath": clip, "text_filepath": words, "duration": 0.1} for clip, words in names)
+    return files | ({"m.json": jsonl(*lines)} if kind == "nemo" else {}), *names[-1]
+
+
+@pytest.fixture(params=[0, 1 << 20], ids=["two passes", "one pass"])
+def passes(request, monkeypatch):
+    monkeypatch.setattr("hedgerow.corpus.corpus.KEPT_BYTES", request.param)
+
+
+@pytest.mark.usefixtures("passes")
+@pytest.mark.parametrize("kind", ["beside", "apart", "microphones", "nemo"])
+@pytest.mark.parametrize("when", ["once it is read", "after the first pass"])
+@pytest.mark.parametrize("change", ["both", "the clip first", "the words go"])
+def test_a_clip_and_its_own_words_are_of_one_version(lab, monkeypatch, kind, when, change):
+    files, clip, words = described(kind)
+    contents, is_changed = versions.contents, []
+
+    def republish(*_):
+        if not is_changed:
+            is_changed.append(True)
+            write(lab.folder, {clip: wav(99, 0.09)} | ({words: "newer"} if change == "both" else {}))
+            if change == "the words go":
+                (lab.folder / words).unlink()
+
+    def read(path):
+        data = contents(path)
+        if str(path).endswith(words) and when == "once it is read":
+            republish()
+        return data
+
+    monkeypatch.setattr(versions, "contents", read)
+    with pytest.raises(hedgerow.SourceChanged):
+        lab.load(files, on_progress=republish)
+    assert not lab.store.refs() or not lab.rows()
+
+
+@pytest.mark.parametrize("kind", ["beside", "apart"])
+@pytest.mark.parametrize("is_new", [True, False])
+def test_words_may_not_come_or_go_between_the_passes(lab, monkeypatch, kind, is_new):
+    files, _, words = described(kind)
+    monkeypatch.setattr("hedgerow.corpus.corpus.KEPT_BYTES", 0)
+    if is_new:
+        del files[words]
+    with pytest.raises(hedgerow.SourceChanged):
+        lab.load(
+            files,
+            on_progress=lambda _: (
+                write(lab.folder, {words: "new"}) if is_new else (lab.folder / words).unlink(missing_ok=True)
+            ),
+        )
+    assert not lab.rows()
 
 
 def table(name, shift):

@@ -124,6 +124,7 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
         names.append(name)
         columns.append(column)
     audio, defaults = [row.audio for row in rows], [row.defaults for row in rows]
+    files = [row.files for row in rows]
     chunk = Chunk(
         pa.table(columns, names),
         audio,
@@ -132,6 +133,7 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
         untyped,
         inferred=True,
         defaults=defaults * any(defaults),
+        files=files * any(files),
     )
     if reading.corrected and any(row.said for row in rows):
         chunk = replace(chunk, said=[row.said for row in rows])

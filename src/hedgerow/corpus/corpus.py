@@ -225,12 +225,11 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
         for item in chunks(
             items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS
         ):
-            read += reading.used
+            read += reading.used if tables is None else ()
             if isinstance(item, Chunk):
                 _require_same([*own, *(_archives(item) if reading.options.audio else ())])
                 tables = editions.tables_among(read) if tables is None else tables
-                item = replace(item, described_by=editions.describing(item, tables, read))
-                read = []
+                item = replace(item, tables=tables)
             all_used.extend(reading.used)
             reading.used.clear()
             yield item

@@ -1,6 +1,7 @@
-"""A clip is first seen as it is loaded. By then another edition may have taken its place, with other words.
+"""A clip is read long after its words. By then another edition may have taken its place, with other words.
 
-So the files that describe it are looked at again, once it has been read.
+So the files that describe it are looked at again, once it has been read. A clip with files of its own is first seen
+along with them, and looked at again too.
 """
 
 from __future__ import annotations
@@ -11,35 +12,25 @@ from contextlib import suppress
 from itertools import chain, islice
 
 from hedgerow.corpus import mirror, versions
-from hedgerow.corpus.model import Audio, Chunk
+from hedgerow.corpus.model import Chunk, Recording
 from hedgerow.corpus.names import is_audio_file
 
 _MOST_TABLES = 9
-_ALL = "/"
 
 
 def tables_among(files: Iterable[object]) -> list[str]:
-    """Of the files that a reader opens for its first rows, those that may describe all."""
-    return list(islice(filter(_may_describe, dict.fromkeys(map(str, files))), _MOST_TABLES))
+    """For `Chunk.tables`. Of the files that a reader opens for its first rows, those that may describe all."""
+    return _noted(islice(filter(_may_describe, dict.fromkeys(map(str, files))), _MOST_TABLES))
 
 
-def describing(chunk: Chunk, tables: list[str], files: Iterable[object]) -> dict[str, list[str]]:
-    """For `Chunk.described_by`, given the files that were read for it."""
-    found = {_ALL: tables}
-    others = {file for file in map(str, files) if file not in tables and not mirror.of(file)}
-    stems = _stems(chunk.audio) if others else set()
-    for file in others:
-        if _stem(file) in stems and _may_describe(file):
-            found.setdefault(_stem(file), []).append(file)
-    for file in chain(*found.values()):
-        with suppress(OSError):
-            versions.stat(file)
-    return found
+def own_files(clip: Recording, sidecars: Iterable[str]) -> list[str]:
+    """For `Row.files`, before the sidecars are read. A bucket's listing has already shown their versions."""
+    clips = _noted([clip] if isinstance(clip, str) and not mirror.of(clip) else [])
+    return clips + [file for file in sidecars if not mirror.of(file)]
 
 
 def require_same(chunk: Chunk) -> None:
-    stems = _stems(chunk.audio) if len(chunk.described_by) > 1 else ()
-    for file in chain(*(chunk.described_by.get(stem, ()) for stem in (_ALL, *stems))):
+    for file in chain(chunk.tables, *chunk.files):
         try:
             if (found := mirror.of(file)) and os.path.getsize(file):
                 mirror.get(found[1], 0, 1)
@@ -49,13 +40,15 @@ def require_same(chunk: Chunk) -> None:
             raise versions.unreadable(file, error) from None
 
 
+def _noted(files: Iterable[str]) -> list[str]:
+    """Those that are there. Reading any other will say what is wrong."""
+    found = []
+    for file in files:
+        with suppress(OSError, ValueError):
+            versions.stat(file)
+            found.append(file)
+    return found
+
+
 def _may_describe(file: str) -> bool:
     return not (is_audio_file(file) or mirror.remote(file)) and os.path.isfile(file)
-
-
-def _stems(audio: list[Audio]) -> set[str]:
-    return {_stem(each) for each in audio if isinstance(each, str)}
-
-
-def _stem(file: str) -> str:
-    return file.rpartition("/")[2].partition(".")[0].lower()

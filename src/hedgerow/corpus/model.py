@@ -198,6 +198,7 @@ class Row(msgspec.Struct, gc=False):
     said: Sequence[
         dict[str, Any]
     ] = ()  # in a correction, a cut's supervisions, less the words that they omit
+    files: Sequence[str] = ()  # its sidecars and their clip, which must stay as they are until that is read
 
 
 @dataclass(frozen=True)
@@ -221,7 +222,8 @@ class Chunk:
     origins: Sequence[
         Span | None
     ] = ()  # once audio is read to be linked, where a file has each payload as it is
-    described_by: Mapping[str, Sequence[str]] = field(default_factory=dict)  # see `editions`
+    tables: Sequence[str] = ()  # the files that describe all its rows; see `editions`
+    files: Sequence[Sequence[str]] = ()  # those of each `Row`, or none at all
 
     def is_untyped(self, name: str) -> bool:
         return self.untyped or name in self.partitions
@@ -237,7 +239,7 @@ class Chunk:
         return self._part(table, lambda each: each and [each[row] for row in rows])
 
     def _part(self, table: pa.Table, pick: Callable[[Any], Any]) -> Chunk:
-        by_row = ("audio", "lines", "guesses", "defaults", "omitted", "said", "origins")
+        by_row = ("audio", "lines", "guesses", "defaults", "omitted", "said", "origins", "files")
         return replace(self, table=table, **{name: pick(getattr(self, name)) for name in by_row})
 
     def without(self, causes: Mapping[int, str]) -> Iterator[Chunk | Problem]:

@@ -9,7 +9,9 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text, tree, versions
+import xxhash
+
+from hedgerow.corpus import editions, text, tree, versions
 from hedgerow.corpus.formats.webdataset import add_field
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow, Item, Options, Problem, Reading, Row
@@ -65,7 +67,7 @@ class _Apart:
     """Pairs clips with the files of their name that describe them from another folder, as VCTK's txt/ does."""
 
     def __init__(self, root: Path, options: Options, pairs: Lookup) -> None:
-        self._root, self._pairs = root, pairs
+        self.root, self._pairs = root, pairs
         self._suffixes: set[str] = set()
         self._mirrored: set[bytes] = (
             set()
@@ -101,7 +103,7 @@ class _Apart:
 
     def _keys(self, folder: Path, stem: str) -> list[str]:
         """A name alone, and its path with any one folder left open."""
-        parts = folder.relative_to(self._root).parts
+        parts = folder.relative_to(self.root).parts
         paths = ((*parts[:at], "", *parts[at + 1 :]) for at in range(len(parts)))
         return [f"{path!a}/{stem}/" for path in (*paths, ())]
 
@@ -184,6 +186,7 @@ def _read_folder(
     reading.used.extend([base + name for name in described])
     rest = None if folder.name.startswith("_") else "train"  # _background_noise_ is in no split
     label = {"label": folder.name} if prefix else {}
+    abouts = _sidecars_of(folder, clips, sidecars, apart)
     for name in clips:
         record: dict[str, Any] = dict(label)
         try:
@@ -191,20 +194,34 @@ def _read_folder(
                 raise BadRow("its name is not UTF-8")
             if splits is not None:
                 record["split"] = splits.get(prefix + name, rest)
-            about = {base + file: field for file, field in sidecars.get(name.rpartition(".")[0], {}).items()}
-            far = apart.describing(folder, name)
-            about |= {file: field for file, field in far.items() if field not in about.values()}
-            if about:
+            row = Row(prefix + name, record, base + name, 0)
+            if about := abouts.get(name):
                 reading.used.extend(about)
                 for file in about:
                     reading.require_shown(file, str(reading.root))
+                row.files = editions.own_files(base + name, about)
                 record |= _description(about)
-            yield Row(prefix + name, record, base + name, 0)
+            yield row
         except (BadRow, OSError) as error:
             yield Problem(base + name, 0, str(error))
     yield from _orphans(base, described, [name for name in others if name not in lists], reading)
     for child in tree.subfolders(folder, folders):
         yield from _read_folder(child, f"{prefix}{child.name}/", reading, splits, apart)
+
+
+def _sidecars_of(
+    folder: Path, clips: list[str], beside: dict[str, dict[str, str]], apart: _Apart
+) -> dict[str, dict[str, str]]:
+    """For each clip that has any, its files with their fields. Every pass must find the same."""
+    base, found = os.path.join(folder, ""), {}
+    for name in clips:
+        about = {base + file: field for file, field in beside.get(name.rpartition(".")[0], {}).items()}
+        far = apart.describing(folder, name)
+        if about := about | {file: field for file, field in far.items() if field not in about.values()}:
+            found[name] = about
+    if not versions.note(f"{apart.root}\0{folder}", xxhash.xxh3_128_hexdigest(ascii(found).encode())):
+        raise versions.changed(str(folder))
+    return found
 
 
 def _description(sidecars: dict[str, str]) -> dict[str, Any]:

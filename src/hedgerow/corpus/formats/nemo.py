@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text, tree, versions
+from hedgerow.corpus import editions, text, tree, versions
 from hedgerow.corpus.formats.jsonl import rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
@@ -63,8 +63,10 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             audio = Segment(recording, offset or 0.0, duration or None)
         elif duration:
             audio = Head(recording, duration, _doubt(record))
+        files = []
         if record.get("text") is None and record.get("text_filepath"):
-            record["text"] = _read_text(file := locate(record["text_filepath"]), reading)
+            files = editions.own_files(recording, [str(file := locate(record["text_filepath"]))])
+            record["text"] = _read_text(file, reading)
             reading.used.append(str(file))
         if "_skipme" in record:  # a flag on some lines, a reason on others
             record["_skipme"] = str(record["_skipme"]) if record["_skipme"] else None
@@ -72,7 +74,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                 reading.note("rows that NeMo would skip were kept, and have a value in the column _skipme")
         if reading.options.id_column:
             sample = take_id(record, reading.options.id_column)
-        return Row(sample, record, audio, line)
+        return Row(sample, record, audio, line, files=files)
 
     with Lookup() as members:
         shards = _Shards(path, reading, members)
