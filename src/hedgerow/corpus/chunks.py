@@ -24,8 +24,6 @@ from hedgerow.corpus.model import (
     Problem,
     Reading,
     Row,
-    Segment,
-    Timed,
     recording_of,
     without_guess,
 )
@@ -62,7 +60,7 @@ def chunks(
 
 
 def _with_guesses(chunk: Chunk) -> Chunk:
-    if not {Guess, Timed, Segment}.intersection(map(type, chunk.audio)):
+    if set(map(type, chunk.audio)) == {str} or Guess not in map(type, map(recording_of, chunk.audio)):
         return chunk
     guesses = [each if isinstance(each, Guess) else None for each in map(recording_of, chunk.audio)]
     return replace(chunk, audio=list(map(without_guess, chunk.audio)), guesses=guesses)

@@ -140,6 +140,11 @@ class Corpus:
             if isinstance(chunk, Chunk) and (kind := self._tables.get(chunk.file)):
                 dumps.require_no_dump(chunk, self.known.ids(chunk), kind, options, held)
 
+    @property
+    def id_columns(self) -> set[str]:
+        """Those that gave its ids, in lower case."""
+        return {name for _, name in self._reading.id_columns}
+
     def is_in_named_folder(self, file: str) -> bool:
         return file in self._in_folders
 

@@ -27,7 +27,7 @@ from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, f
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.payloads import digests
 from hedgerow.corpus.spellings import SAME_WITHIN_S, Match, Spellings
-from hedgerow.corpus.times import start_column, states_its_unit
+from hedgerow.corpus.times import span_columns, start_column, start_of, states_its_unit
 from hedgerow.errors import InvalidInput
 from hedgerow.format import recordings
 from hedgerow.format.claims import I64, joined
@@ -202,8 +202,8 @@ class KnownClips:
             # Where names start again in each folder, the branch's row of this very id may be another clip.
             if not present[row] or (chunk.audio[row] and twin.id.endswith(f"/{ids[row].rpartition('/')[2]}"))
         ]
-        timed = start_column(self._held.types)
-        columns = dict.fromkeys([*chunk.table.column_names, "payload", timed or "id"])
+        starts = span_columns(frozenset(self._held.types)).starts
+        columns = dict.fromkeys([*chunk.table.column_names, "payload", *starts])
         theirs = self._held.look_up(
             {each for twin in twins for each in (twin.id, ids[twin.row])}, list(columns)
         )
@@ -221,10 +221,19 @@ class KnownClips:
         readable = (twin for twin in twins if self._reading.options.audio and chunk.audio[twin.row])
         wanted = {twin.row for twin in readable if theirs[twin.id].get("payload")}
         payloads = self._digests(chunk, wanted, {each.get("payload") for each in theirs.values()})
+        recut = {
+            twin
+            for twin in twins
+            if twin.row in payloads and payloads[twin.row] != theirs[twin.id].get("payload")
+            if _has_its_times(rows[twin.row], twin.id, theirs[twin.id])
+        }
+        otherwise = self._digests_otherwise(chunk, {twin.row for twin in recut})
         for twin in twins:
             ours, other = rows[twin.row], theirs[twin.id]
             both = payloads.get(twin.row), other.get("payload")
             is_equal = both[0] == both[1] if all(both) else None
+            if twin in recut and both[1] and otherwise.get(twin.row) == both[1]:
+                is_equal = True
             if present[twin.row] and (not is_equal or theirs[ids[twin.row]]["payload"] in (None, both[0])):
                 continue
             if twin not in sure and not is_equal:
@@ -249,6 +258,13 @@ class KnownClips:
         found = digests(replace(chunk.take(order), audio=[audio[row] for row in order]), self._bounds)
         return {order[at]: each for at, each in found.items()}
 
+    def _digests_otherwise(self, chunk: Chunk, rows: Iterable[int]) -> dict[int, bytes]:
+        """A part may have been stored with all its recording and now be cut, or the other way round."""
+        parts = ((row, audio) for row in rows if isinstance(audio := chunk.audio[row], Segment))
+        return self._digests_as(
+            chunk, {row: msgspec.structs.replace(audio, is_uncut=not audio.is_uncut) for row, audio in parts}
+        )
+
     def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin]) -> None:
         """A clip that was removed keeps its id too, and so stays out. Its payload shows it, or its path and times."""
         ids, prefix = chunk.ids(), self._files[chunk.file][0]
@@ -262,7 +278,7 @@ class KnownClips:
             if _are_alike(ids[twin.row], twin.id, prefix)
         ]
         before = self._held.last_seen(
-            {twin.id for twin in twins if twin.match},
+            {twin.id for twin in twins if twin.match or _TIMES.search(ids[twin.row])},
             ["payload_start", _start_column(tuple(chunk.table.column_names))],
         )
         twins = [
@@ -271,19 +287,18 @@ class KnownClips:
             if _is_the_part(twin, rows[twin.row], before.get(twin.id, {}))
             or _parts(ids[twin.row])[1] == _parts(twin.id)[1]
             or _may_be_respelt(twin, rows[twin.row], before.get(twin.id, {}))
+            or _has_its_times(rows[twin.row], twin.id, before.get(twin.id, {}))
         ]
         theirs = self._held.removed_payloads({twin.id for twin in twins})
         ours = self._digests(chunk, {twin.row for twin in twins if theirs.get(twin.id)}, set(theirs.values()))
-        timed = {twin for twin in twins if theirs.get(twin.id) and _TIMES.search(twin.id)}
-        # It may have been stored with --whole-recordings and now without, or the other way round.
-        otherwise = self._digests_as(
-            chunk,
-            {
-                twin.row: msgspec.structs.replace(audio, is_uncut=not audio.is_uncut)
-                for twin in timed
-                if ours.get(twin.row) != theirs[twin.id]
-                and isinstance(audio := chunk.audio[twin.row], Segment)
-            },
+        timed = {
+            twin
+            for twin in twins
+            if theirs.get(twin.id)
+            if _TIMES.search(twin.id) or _has_its_times(rows[twin.row], twin.id, before.get(twin.id, {}))
+        }
+        otherwise = self._digests_otherwise(
+            chunk, {twin.row for twin in timed if ours.get(twin.row) != theirs[twin.id]}
         )
         for twin in twins:
             is_same = twin.row in ours and ours[twin.row] == theirs.get(twin.id)
@@ -314,7 +329,9 @@ class KnownClips:
         agrees = bool(shared) and all(repr(ours[column]) == repr(other[column]) for column in shared)
         if is_equal and is_alike and self._are_own_ids(chunk.file, sample, twin.id):
             return
-        is_same_part = twin.is_close and bool(_TIMES.search(twin.id))  # of one recording, from one start
+        is_same_part = twin.is_close and (  # of one recording, from one start
+            bool(_TIMES.search(twin.id)) or _has_its_times(ours, twin.id, other)
+        )
         is_its_path = is_equal is None and theirs.endswith(name) and bool(chunk.audio[twin.row])
         is_same = is_equal or (agrees and (is_same_part or is_its_path))
         may_differ = is_equal is None or bool(self._reading.corrected)  # and yet be the same clip
@@ -392,6 +409,15 @@ def _is_the_part(twin: _Twin, ours: Cells, theirs: Cells) -> bool:
     return twin.match == "part"
 
 
+def _has_its_times(ours: Cells, twin: str, theirs: Cells) -> bool:
+    """Whether a twin has the times that are in a row's id: in its own id, or if that has none, in its cells."""
+    if not (times := _TIMES.search(ours["id"])):
+        return False
+    if other := _TIMES.search(twin):
+        return times[0] == other[0]
+    return _start(theirs) is not None and _start(theirs) == _start(ours)
+
+
 def _may_be_respelt(twin: _Twin, ours: Cells, theirs: Cells) -> bool:
     """Whether an equal payload would show it to be the row's part. That of a whole recording shows no place."""
     starts = [each.get("payload_start") or 0 for each in (ours, theirs)]
@@ -446,9 +472,9 @@ def _ends(path: str) -> Iterator[str]:
 
 def _start(cells: Cells) -> object:
     """Where a row starts in its recording, in its table's own unit."""
-    start = cells.get(_start_column(tuple(cells)))
+    start = start_of(cells)
     with suppress(TypeError, ValueError):
-        return float(start)  # type: ignore[arg-type]
+        return float(start)
     return start
 
 

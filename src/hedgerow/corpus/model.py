@@ -181,7 +181,7 @@ def recording_of(audio: Audio) -> Recording | None:
 
 
 def without_guess(audio: Audio) -> Audio:
-    if isinstance(audio, (Segment, Timed)) and isinstance(audio.recording, Guess):
+    if isinstance(audio, (Head, Segment, Timed)) and isinstance(audio.recording, Guess):
         return msgspec.structs.replace(audio, recording=audio.recording.recording)
     return audio.recording if isinstance(audio, Guess) else audio
 

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import os
 from collections import defaultdict
-from itertools import islice
+from collections.abc import Collection
+from itertools import chain, islice
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,10 +13,12 @@ import pyarrow.compute as pc
 
 from hedgerow import Snapshot
 from hedgerow.corpus import tree
+from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.held import Held
-from hedgerow.corpus.names import AUDIO_COLUMNS, is_audio_file
-from hedgerow.corpus.sound import WHOLE_WITHIN_S
-from hedgerow.corpus.times import start_column
+from hedgerow.corpus.names import AUDIO_COLUMNS, DURATION_KEY, is_audio_file
+from hedgerow.corpus.places import timing
+from hedgerow.corpus.sound import ROUNDING_S, WHOLE_WITHIN_S
+from hedgerow.corpus.times import is_time, seconds_in, span_columns, start_of, times_of
 from hedgerow.errors import InvalidInput, NotFound
 
 _OWN_FOLDERS = (".", "clips", "wavs", "wav")  # where formats keep the clips that they name by no folder
@@ -33,7 +36,6 @@ def ids_of(table: pa.Table, snapshot: Snapshot, prefix: str, strip: str = "") ->
         if rest is None or not (strip == "." or path.removeprefix(prefix).startswith(strip.rstrip("/") + "/"))
     }
     paths = [path if rest is None else prefix + rest for path, rest in zip(paths, stripped, strict=True)]
-    table = table.set_column(0, "id", pa.array(paths, pa.string()))
     wanted = {path.removeprefix(prefix) for path in paths if is_audio_file(path)}
     names = defaultdict(set)
     for path in wanted:
@@ -70,7 +72,6 @@ def ids_of(table: pa.Table, snapshot: Snapshot, prefix: str, strip: str = "") ->
                 "choose with --id-prefix, or name a column of ids with --id-column"
             )
         found |= dict.fromkeys([prefix + path] if samples else [], "".join(samples))
-    _require_same_parts(table, found, snapshot)
     return [found.get(path, path) for path in paths]
 
 
@@ -126,26 +127,58 @@ def _require_same_audio(doubts: dict[tuple[str, str], bool], snapshot: Snapshot,
             )
 
 
-def _require_same_parts(table: pa.Table, found: dict[str, str], snapshot: Snapshot) -> None:
-    """The one segment that the branch has of a recording need not be the one that a line is about."""
-    ours, theirs = start_column(table.column_names), start_column(snapshot.schema.names)
-    if not ours or not theirs or not found:
+def require_same_parts(table: pa.Table, ids: list[str], held: Held, id_columns: Collection[str]) -> None:
+    """The one row that the branch has of a file need not be the part of it that a line is about.
+
+    `ids` are the rows that the table's own name. Beside a column of ids, times may just be keys, so they count only
+    where the row has a start too. Beside a column of paths they give a part, as they do to an import.
+    """
+    names = [name for role in span_columns(frozenset(table.column_names)) for name in role]
+    paths = table["id"].to_pylist() if names else []
+    if not (asked := [at for at, path in enumerate(paths) if is_audio_file(path)]):
         return
-    pairs = {ours: theirs}
-    pairs |= {
-        name: name
-        for name in ("end", "duration")
-        if name in table.column_names and name in snapshot.schema.names
-    }
-    lines = [line for line in table.select(["id", *pairs]).to_pylist() if line["id"] in found]
-    rows = snapshot.get([found[line["id"]] for line in lines], list(pairs.values())).to_pylist()
-    for line, row in zip(lines, rows, strict=True):
-        for name, other in pairs.items() if None not in (line[ours], row[theirs]) else ():
-            if _are_apart(line[name], row[other]):
-                raise NotFound(
-                    f"no sample is the part of {line['id']!r} whose {name} is {line[name]}: that of "
-                    f"{found[line['id']]!r} is {row[other]}; name a column of ids with --id-column"
-                )
+    is_manifest, is_nemo = not set(AUDIO_COLUMNS).isdisjoint(id_columns), "audio_filepath" in id_columns
+    rows = held.look_up({ids[at] for at in asked}, [*timing(held.types), DURATION_KEY])
+    for at, line in zip(asked, cells_of(table.select(names).take(asked)), strict=True):
+        if (row := rows.get(ids[at])) is None:
+            continue
+        if is_manifest:
+            is_part = is_time(start_of(line)) or (is_nemo and is_time(line.get("duration")))
+        else:
+            is_part = ids[at] != paths[at] and None not in (start_of(line), start_of(row))
+        if is_part and not _is_same_part(line, row):
+            raise NotFound(
+                f"no sample is the part of {paths[at]!r} whose {_listed(line)}: that of {ids[at]!r} is another, "
+                f"whose {_listed(row)}; give the samples' ids in a column named id, or name one with --id-column"
+            )
+
+
+def _is_same_part(line: Cells, row: Cells) -> bool:
+    """No start is the file's beginning. An end that only one of them has must fit the length of the row's clip."""
+    start, seconds = start_of(line) or 0, row.get(DURATION_KEY)
+    if _are_apart(start, start_of(row) or 0):
+        return False
+    ours, theirs = (
+        {name: each[name] for name in chain(*span_columns(frozenset(each))[1:]) if is_time(each[name])}
+        for each in (line, {name: cell for name, cell in row.items() if name != DURATION_KEY})
+    )
+    if shared := ours.keys() & theirs.keys():
+        if not any(_are_apart(ours[name], theirs[name]) for name in shared):
+            return True
+        if start_of(row) is not None:
+            return False
+    if not (stops := times_of(line, is_part=True).intersection(ours)):  # It runs to the file's end.
+        return start_of(row) is None or not theirs
+    ends = span_columns(frozenset(ours)).ends
+    lengths = [(seconds_in(ours[name]) or 0) - (seconds_in(start) or 0) * (name in ends) for name in stops]
+    return not shared if seconds is None else any(abs(each - seconds) <= ROUNDING_S for each in lengths)
+
+
+def _listed(times: Cells) -> str:
+    return (
+        " and ".join(f"{name} is {cell}" for name, cell in times.items() if cell is not None)
+        or "times are empty"
+    )
 
 
 def _are_apart(a: object, b: object) -> bool:

@@ -104,6 +104,12 @@ def start_column(names: Collection[str]) -> str | None:
     return next((column.name for column in _columns(names, _ROLE_WORDS["start"])), None)
 
 
+def start_of(row: Mapping[str, Any]) -> Any:
+    """The plainest of its starts that is not empty, in its table's own unit."""
+    cells = map(row.get, span_columns(frozenset(row)).starts)
+    return next((cell for cell in cells if cell not in (None, "")), None)
+
+
 def states_its_unit(start: str) -> bool:
     return any(column.unit for column in _columns([start], _ROLE_WORDS["start"]))
 
@@ -189,7 +195,7 @@ class TimeColumns:
                 f"clips are cut by {self.start.name!r}, not {starts[1].name!r}, if it is given; see --time-columns"
             )
 
-    def audio(self, record: dict[str, Any], recording: Recording) -> Timed | Recording:
+    def audio(self, record: dict[str, Any], recording: Recording) -> Timed | Head | Recording:
         first, last, length = self.start, self.end, self.duration
         if empty := [name for name in self.candidates if record.get(name) in (None, "")]:
             self._gaps.update(empty)
@@ -200,6 +206,9 @@ class TimeColumns:
         if not self.start or not (start := _time(record, first)):
             if self.start and _time(record, last):
                 raise BadRow(f"it has an end and no {self.start.name}")
+            if self.start and length and (seconds := _stated_seconds(record, length)):
+                cause = f"it has no {self.start.name}, and its file lasts longer than its {length.name}"
+                return Head(recording, seconds, f"{cause}; give its start, or use --times ignore")
             return recording
         end, duration = _time(record, last, open_end=True), _time(record, length)
         if end and self._speechbrain and end.value == start.value:
@@ -220,6 +229,13 @@ class TimeColumns:
                 with suppress(TypeError, ValueError):
                     plain = abs(float(record.get(name, "")) - right) <= sound.WHOLE_WITHIN_S
         return Timed(recording, start, end, duration, plain, self._usual_unit)
+
+
+def _stated_seconds(record: dict[str, Any], length: _Column) -> float | None:
+    """The most that a duration may mean. A `length` is as likely the transcript's."""
+    if "dur" not in length.name.lower() or not (value := seconds_in(record.get(length.name))):
+        return None
+    return value / 1000 if length.unit == "ms" else value
 
 
 def _may_be_time(value: Any) -> bool:

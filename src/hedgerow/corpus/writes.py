@@ -34,7 +34,7 @@ from hedgerow.corpus.linking import Linker, with_links
 from hedgerow.corpus.mirror import Mirror
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
-from hedgerow.corpus.paths import ids_of, other_ids
+from hedgerow.corpus.paths import ids_of, other_ids, require_same_parts
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound, SourceChanged
@@ -228,8 +228,10 @@ def attach_file(
     """
     branch = store.branch(into)
     held, settings = Held(store, into, f"{producer}/"), Options(**options, audio=False)
+    rows = Held(store, into)
 
     def attach(table: pa.Table) -> Commit:
+        require_same_parts(table, table["id"].to_pylist(), rows, corpus.id_columns)
         try:
             return branch.attach(producer, table, replace=replace, message=message)
         except NotFound as error:
@@ -237,6 +239,7 @@ def attach_file(
                 error.args = (f"{error}{other_ids(table, held, settings.id_prefix)}",)
                 raise
         ids = ids_of(table, store.snapshot(into), settings.id_prefix, settings.strip_path)
+        require_same_parts(table, ids, Held(store, into), corpus.id_columns)
         table = table.set_column(0, "id", pa.array(ids, pa.string()))
         return branch.attach(producer, table, replace=replace, message=message)
 
