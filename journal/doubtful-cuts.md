@@ -18,6 +18,7 @@ A copy's writes carry one bit, settled or not, in the place of verdicts and hash
 - It read only columns of text, so a numeric `speaker` or a struct `custom` passed.
 - It took supervisions for Lhotse's only if each had every field, so an edit that gave only `text` hid the cut. So did a null, and supervisions kept as JSON text.
 - `tracks` holds whole cuts.
+- It asked whether the branch had `supervisions` or `recording_id`. That was a guess too: an export of `text` and `custom` alone, imported and then redacted, gave the old words out. A repeat now counts in any row.
 - It kept an alignment if only the speaker was corrected. A tier can be named after its speaker, so it goes, with a note.
 - It refused in the middle of an export. The check now comes first.
 - The Lhotse writer made supervisions follow the columns even under `stored`.

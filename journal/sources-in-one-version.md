@@ -36,3 +36,10 @@ The first design accepted weaker signs where the strong one was missing, and eac
 Hashing cannot replace the signs: the first pass reads a tar's headers and not its audio, so there is nothing earlier to compare with. The inode no longer counts, since FUSE may renumber a file, and a file that takes another's name has another ctime.
 One `--skip` answers for all three kinds of table, or credentials for one prefix would meet three refusals in turn. A folder that may be entered but not listed needs none, since asking for the log by name shows that it is absent.
 That takes the very name: when any pattern that fitted it counted, Spark's usual `--skip '_*'` hid the logs of Hudi and Iceberg. A log is looked for above a file's real path too, since a symbolic link to a partition hid it.
+
+## A clip and its sidecars
+
+Testers still got rows with one edition's words and another's audio. A sidecar's version was noted when its chunk was complete, up to 4,096 rows after it was read. It was checked again only if it had the stem of a whole clip, which missed VCTK's `x_mic1.wav` and NeMo's `text_filepath`. One that was deleted between two passes gave a row with no words.
+
+Now the read itself notes the version, and a row carries the names of its own files, so nothing is matched by stem. Its clip is noted at the same moment, since `rsync` may replace the audio first. Each pass must pair a folder's clips with the same sidecars. Requiring the whole listing to stay was rejected: a log that is written beside the clips would stop the import. Of 52 such races, 44 had ended without `SourceChanged`.
+A clip with no sidecar keeps its fast path. If the audio was replaced before its words were first read, nothing can show that.

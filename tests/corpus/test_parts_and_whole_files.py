@@ -49,7 +49,7 @@ def test_times_are_keys_of_a_whole_file_only_beside_its_id(lab):
     [
         {"m.json": jsonl(line("head"), line("middle"))},
         {"m.csv": "audio_filepath,offset,duration\na/r.wav,,0.5\na/r.wav,1.0,0.5\n"},
-        {"m.csv": "path,start,duration\nelsewhere/r.wav,,0.5\na/r.wav,1.0,0.5\n"},
+        {"m.csv": "path,start_s,duration\nr.wav,,0.5\na/r.wav,1.0,0.5\n"},
         {"m.parquet": parquet(audio_filepath=["a/r.wav"] * 2, offset=[None, 1.0], duration=[0.5, 0.5])},
     ],
 )
