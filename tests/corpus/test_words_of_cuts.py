@@ -405,6 +405,7 @@ def test_a_repeat_counts_though_no_other_column_shows_a_cut(corpus, way):
         export_snapshot(sender.store.snapshot("main"), out := corpus.new(), columns=["text", "custom"])
         import_corpus(corpus.store, out, "main")
     receiver = corpus.copy()
+    receiver.made = corpus.made  # Its pins need other names than the one that it got.
     assert "attic" in receiver.export()
     for each in corpus, receiver:
         each.correct("I am [name]")

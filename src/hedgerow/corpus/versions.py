@@ -11,6 +11,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.client.links.patience import Patience
@@ -130,10 +131,9 @@ def opened(path: str | os.PathLike[str]) -> io.BufferedReader:
 
 def contents(path: str | os.PathLike[str]) -> bytes:
     """All of a file, as it was at first sight."""
-    with opened(path) as file:
-        stat(path, file.fileno())
-        data = file.read()
-        stat(path, file.fileno())
+    stat(path)
+    data = patiently(path, Path(path).read_bytes)
+    stat(path)
     return data
 
 
