@@ -57,7 +57,7 @@ Three wrong answers came from taking an empty or missing start for "all of the f
 | case | what happened | now |
 | --- | --- | --- |
 | `attach` of NeMo's lines | Times were compared only if both sides had a start, and only once the path had failed as an id. Of 49 pairs of a line and a row, 41 attached, among them every part to the whole file. | No start is the beginning, and an end that only one side has must fit the clip's length. Beside a column named `id`, times stay plain keys. |
-| A table's line with a `duration` and an empty start | The whole file was stored. | It is reported if the file is longer. Cutting it as NeMo would was rejected, since only NeMo says that. |
+| A table's line with times and an empty start or `payload_start` | The whole file was stored. | It is reported if the file is longer. Cutting it as NeMo would was rejected, since only NeMo says that. |
 | A rerun, where 0.8.0 had passed over `start_ms` beside an empty `start` | The part came as a second row, even if the first was withdrawn. | A row's start is its first that is not empty, and a twin whose id has no times is compared by its cells. |
 
 Random reruns also doubled a part whose path and `--whole-recordings` had both changed. Removed twins were already compared in both forms, and now all are.

@@ -60,6 +60,15 @@ def test_a_table_reports_a_part_that_has_no_start(lab, files, whole_recordings):
     assert list(rows) == ["a/r.wav@1.0+0.5"] and lab.report.left_out == 1
 
 
+@pytest.mark.parametrize("times", [{"offset": 1.0, "duration": 0.5}, {"start": 1.0, "end": 1.5}])
+def test_an_empty_payload_start_makes_no_part_whole(lab, times):
+    lines = [
+        {"id": id, "path": "a/r.wav", "payload_start": at} | times for id, at in (("a", None), ("b", 1.0))
+    ]
+    assert list(lab.load(AUDIO | {"m.json": jsonl(*lines)}, "m.json")) == ["b"]
+    assert "it has no payload_start" in lab.complaints()
+
+
 def test_a_duration_with_no_start_may_be_the_whole_files(lab):
     rows = lab.load(AUDIO | {"m.csv": "path,start,duration\na/r.wav,,2.0\n"}, "m.csv")
     assert rows["a/r.wav"]["payload"] == AUDIO["a/r.wav"]

@@ -170,9 +170,9 @@ class TimeColumns:
             chosen = _chosen([chosen_column(names, name) or name for name in options.time_columns])
             starts, ends, durations = ([_column(name) for name in role if name in names] for role in chosen)
         # An export of whole recordings says for itself where its samples are.
-        self.start = (
-            None if options.times == "ignore" or "payload_start" in names else next(iter(starts), None)
-        )
+        self._is_placed = "payload_start" in names
+        is_uncut = options.times == "ignore" or (self._is_placed and reading.exact)
+        self.start = None if is_uncut else next(iter(starts), None)
         ends.sort(key=lambda end: not self.start or end.rest != self.start.rest)
         # Beside an end, a `length` is as likely the transcript's.
         durations = [each for each in durations if not ends or "dur" in each.name.lower()]
@@ -190,7 +190,7 @@ class TimeColumns:
         if self.start and not self.start.unit and "frame" in self.start.name.lower():
             self._usual_unit = "frames"
         self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
-        if self.start and len(starts) > 1:
+        if self.start and len(starts) > 1 and not self._is_placed:
             reading.note(
                 f"clips are cut by {self.start.name!r}, not {starts[1].name!r}, if it is given; see --time-columns"
             )
@@ -203,13 +203,18 @@ class TimeColumns:
             first, last, length = (
                 min(role, key=lambda column: column.name in empty, default=None) for role in self._roles
             )
+        if self._is_placed:
+            is_bare = record.get("payload_start") in (None, "") and first and is_time(record.get(first.name))
+            seconds = _stated_seconds(record, first, last, length) if is_bare else None
+            return _if_no_longer(recording, seconds, "payload_start")
         if not self.start or not (start := _time(record, first)):
             if self.start and _time(record, last):
                 raise BadRow(f"it has an end and no {self.start.name}")
-            if self.start and length and (seconds := _stated_seconds(record, length)):
-                cause = f"it has no {self.start.name}, and its file lasts longer than its {length.name}"
-                return Head(recording, seconds, f"{cause}; give its start, or use --times ignore")
-            return recording
+            return (
+                recording
+                if not self.start
+                else _if_no_longer(recording, _stated_seconds(record, None, None, length), self.names[0])
+            )
         end, duration = _time(record, last, open_end=True), _time(record, length)
         if end and self._speechbrain and end.value == start.value:
             end = duration = None
@@ -231,11 +236,26 @@ class TimeColumns:
         return Timed(recording, start, end, duration, plain, self._usual_unit)
 
 
-def _stated_seconds(record: dict[str, Any], length: _Column) -> float | None:
-    """The most that a duration may mean. A `length` is as likely the transcript's."""
-    if "dur" not in length.name.lower() or not (value := seconds_in(record.get(length.name))):
-        return None
-    return value / 1000 if length.unit == "ms" else value
+def _if_no_longer(recording: Recording, seconds: float | None, empty: str) -> Head | Recording:
+    """A line that nothing places is all of its file, unless its times are those of something shorter."""
+    doubt = (
+        f"it has no {empty}, and its file lasts longer than its times say; give one, or use --times ignore"
+    )
+    return Head(recording, seconds, doubt) if seconds else recording
+
+
+def _stated_seconds(
+    record: dict[str, Any], first: _Column | None, last: _Column | None, length: _Column | None
+) -> float | None:
+    """The most that a line's times may mean, in any unit. A `length` is as likely the transcript's."""
+    start, end, duration = (
+        seconds_in(record.get(each.name)) if each else None for each in (first, last, length)
+    )
+    if last and start is not None and end and end > start:
+        return (end - start) / (1000 if last.unit == "ms" else 1)
+    if length and duration and "dur" in length.name.lower():
+        return duration / (1000 if length.unit == "ms" else 1)
+    return None
 
 
 def _may_be_time(value: Any) -> bool:

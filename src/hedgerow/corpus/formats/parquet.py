@@ -363,7 +363,8 @@ def _chunk(
         )
     if roles.id != roles.audio and not pa.types.is_struct(ids.type):
         del kept[str(roles.id)]
-    needed = {roles.id, roles.audio, *((*roles.times.candidates, *roles.times.unused) if roles.times else ())}
+    timing = (*roles.times.candidates, *roles.times.unused, "payload_start") if roles.times else ()
+    needed = {roles.id, roles.audio, *timing}
     records = pa.table({name: column for name, column in columns.items() if name in needed}).to_pylist()
     rows = []
     for record, line, recording in zip(records, lines, recordings, strict=True):
