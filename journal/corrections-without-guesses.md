@@ -61,3 +61,4 @@ Three wrong answers came from taking an empty or missing start for "all of the f
 | A rerun, where 0.8.0 had passed over `start_ms` beside an empty `start` | The part came as a second row, even if the first was withdrawn. | A row's start is its first that is not empty, and a twin whose id has no times is compared by its cells. |
 
 Random reruns also doubled a part whose path and `--whole-recordings` had both changed. Removed twins were already compared in both forms, and now all are.
+A withdrawn row also came back under another path if either side had no audio. That now stops the import, as it does for a row that is there.

@@ -3,7 +3,7 @@
 import pytest
 from corpora import jsonl, parquet, wav, write
 
-from hedgerow import NotFound
+from hedgerow import InvalidInput, NotFound
 from hedgerow.corpus import attach_file
 
 AUDIO = {"a/r.wav": wav(0, 2)}
@@ -102,3 +102,15 @@ def test_a_part_is_known_under_another_path_whether_it_was_cut_or_not(lab, first
     files = AUDIO | {"t.csv": table.format("a/"), "a/t.csv": table.format("")}
     before = lab.load(files, "t.csv", whole_recordings=first)
     assert lab.load({}, "a/t.csv", whole_recordings=not first) == before
+
+
+@pytest.mark.parametrize("audio", [(False, False), (True, False), (False, True)])
+@pytest.mark.parametrize("times", [",", "1.25,", "1.25,1.5"])
+def test_a_withdrawn_row_does_not_return_where_no_payload_can_be_compared(lab, audio, times):
+    table = f"path,text,offset,end\n{{}}r.wav,hi,{times}\n"
+    files = AUDIO | {"t.csv": table.format("a/"), "a/t.csv": table.format("")}
+    [id] = lab.load(files, "t.csv", audio=audio[0])
+    lab.store.branch("main").remove([id])
+    with pytest.raises(InvalidInput, match=r"may be the clip that the branch has withdrawn as 'a/r\.wav"):
+        lab.load({}, "a/t.csv", audio=audio[1])
+    assert not lab.rows()

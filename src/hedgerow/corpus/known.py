@@ -93,7 +93,7 @@ class KnownClips:
                     self._find_overlaps(chunk, doubts)
             for _, (place, sample, twin) in doubts.items():
                 if not self._renamed.get(f">{sample}") and not self._renamed.get(f"<{twin}"):
-                    raise _refusal(place, twin)
+                    raise _refusal(place, twin, is_there=bool(self._held.among([twin])))
 
     def rename(self, items: Iterable[Chunk | Problem]) -> Iterator[Chunk | Problem]:
         for item in items:
@@ -240,7 +240,7 @@ class KnownClips:
                 continue
             if twin.row in payloads or twin.row not in wanted:  # or else it will be left out
                 self._judge(chunk, twin, ours, other, is_equal, doubts)
-        self._compare_removed(chunk, rows, removed)
+        self._compare_removed(chunk, rows, removed, doubts)
 
     def _digests(self, chunk: Chunk, rows: set[int], theirs: Container[object]) -> dict[int, bytes]:
         """Of these rows' payloads. Audio that an earlier release stored wrongly, as one of `theirs`, has that one."""
@@ -265,15 +265,13 @@ class KnownClips:
             chunk, {row: msgspec.structs.replace(audio, is_uncut=not audio.is_uncut) for row, audio in parts}
         )
 
-    def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin]) -> None:
+    def _compare_removed(self, chunk: Chunk, rows: list[Cells], twins: list[_Twin], doubts: Lookup) -> None:
         """A clip that was removed keeps its id too, and so stays out. Its payload shows it, or its path and times."""
         ids, prefix = chunk.ids(), self._files[chunk.file][0]
         twins = [
             twin
             for twin in twins
-            if self._reading.options.audio
-            and chunk.audio[twin.row]
-            and not self._renamed.get(f">{ids[twin.row]}")
+            if not self._renamed.get(f">{ids[twin.row]}")
             if not self._are_own_ids(chunk.file, ids[twin.row], twin.id)
             if _are_alike(ids[twin.row], twin.id, prefix)
         ]
@@ -290,6 +288,13 @@ class KnownClips:
             or _has_its_times(rows[twin.row], twin.id, before.get(twin.id, {}))
         ]
         theirs = self._held.removed_payloads({twin.id for twin in twins})
+        readable = {twin for twin in twins if self._reading.options.audio and chunk.audio[twin.row]}
+        unproven = [twin for twin in twins if twin not in readable or not theirs.get(twin.id)]
+        withdrawn = self._held.withdrawn({twin.id for twin in unproven})
+        for twin in (twin for twin in unproven if twin.id in withdrawn):  # No payload tells them apart.
+            sample = ids[twin.row]
+            doubts.add(f"{sample}\n{twin.id}", [_place(chunk, twin.row, sample), sample, twin.id])
+        twins = [twin for twin in twins if twin in readable]
         ours = self._digests(chunk, {twin.row for twin in twins if theirs.get(twin.id)}, set(theirs.values()))
         timed = {
             twin
@@ -442,10 +447,11 @@ def _place(chunk: Chunk, row: int, sample: str) -> str:
     return f"{chunk.file}:{chunk.lines[row]}: {sample}".encode(errors="replace").decode()
 
 
-def _refusal(place: str, twin: str) -> InvalidInput:
+def _refusal(place: str, twin: str, is_there: bool = True) -> InvalidInput:
+    has, advice = ("has", ", or remove that row") if is_there else ("has withdrawn", "")
     return InvalidInput(
-        f"{place}: this may be the clip that the branch has as {twin!r}. If it is, give that id in a column, or "
-        "remove that row; if not, name the ids with --id-column or set them apart with --id-prefix"
+        f"{place}: this may be the clip that the branch {has} as {twin!r}. If it is, give that id in a column"
+        f"{advice}; if not, name the ids with --id-column or set them apart with --id-prefix"
     )
 
 
