@@ -9,8 +9,8 @@ import pytest
 import hedgerow
 from hedgerow import values
 from hedgerow.engine.cells import lookup
-from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import provenance
+from hedgerow.format import _scattered
 
 WIDTH = 300
 
@@ -78,7 +78,7 @@ def test_a_shuffled_attach(store, monkeypatch):
     count, main = 600_000, store.create_branch("main")
     main.import_rows(pa.table({"id": pa.array(np.arange(count)).cast(pa.string())}))
     monkeypatch.setattr(lookup, "_MATCHES_A_STEP", 50_000, raising=False)
-    looked_up = most_in_a_turn(monkeypatch, Version, "holds", lambda _, addresses, *__: len(addresses))
+    looked_up = most_in_a_turn(monkeypatch, _scattered, "note_held", lambda queries, *_: len(queries))
     in_order = most_in_a_turn(monkeypatch, np, "argsort", len)
     numbers = np.random.default_rng(0).permutation(count)
     main.attach("p", pa.table({"id": pa.array(numbers).cast(pa.string()), "k": numbers}))
