@@ -44,8 +44,8 @@ async def test_a_refused_copy_keeps_no_payload_alive(rig, writer, size, monkeypa
 
 
 @pytest.mark.usefixtures("no_automatic_collections")
-@pytest.mark.parametrize("is_old", [False, True])
-def test_a_few_large_objects_in_a_cycle_are_freed(is_old, monkeypatch):
+@pytest.mark.parametrize("age", ["young", "old", "set aside"])
+def test_a_few_large_objects_in_a_cycle_are_freed(age, monkeypatch):
     class Process:
         """The real one need not grow, since it has the room that earlier tests freed."""
 
@@ -59,9 +59,11 @@ def test_a_few_large_objects_in_a_cycle_are_freed(is_old, monkeypatch):
         collecting = asyncio.create_task(cycles.collect_cycles())
         await asyncio.sleep(0)
         alive = weakref.ref(cycle := Cycle())
-        if is_old:
+        if age == "old":
             gc.collect()
-        cycle.held = cycle, b"x" * (is_old << 26)
+        while age == "set aside" and any(each is cycle for each in gc.get_objects()):
+            await asyncio.sleep(0.01)
+        cycle.held = cycle, b"x" * ((age != "young") << 26)
         del cycle
         async with asyncio.timeout(60):
             while alive():
@@ -70,6 +72,7 @@ def test_a_few_large_objects_in_a_cycle_are_freed(is_old, monkeypatch):
 
     for name, value in {"_SECONDS": 0.01, "_GROWTH_SHARE": 0, "_LEAST_GROWTH_BYTES": 1 << 20}.items():
         monkeypatch.setattr(cycles, name, value)
+    monkeypatch.setattr(cycles, "_FRUITLESS_SHARE", 1e-9 if age == "set aside" else 1)
     monkeypatch.setattr(cycles, "psutil", SimpleNamespace(Process=Process))
     tracemalloc.start()
     asyncio.run(main())

@@ -118,7 +118,7 @@ class Front:
         """None until the refs can be reached."""
         self._refusal: str | None = None
         self._working: dict[Exchange, tuple[float, float]] = {}
-        """Each request in progress, when it came, and when its client last heard from us."""
+        """The requests in progress, oldest first: when each came, and when its client last heard from us."""
         self._is_showing_life = self._is_cut_off = False
         self._gates, self._handed_over_gates = _gates(), _gates()
         self._transfers = Transfers(me.data)
@@ -189,13 +189,13 @@ class Front:
             is_crowded = self._is_crowded()
             await asyncio.sleep(_LIFE_SECONDS / (2 if is_crowded else 4))
             now = monotonic()
-            waiting = {key: it for key, it in self._working.items() if now - it[0] > _LIFE_SECONDS / 2}
-            self._is_cut_off = bool(waiting) and self._reach.is_lost()
-            for http, (began, told) in waiting.items():
+            oldest, _ = next(iter(self._working.values()), (now, now))
+            self._is_cut_off = now - oldest > _LIFE_SECONDS / 2 and self._reach.is_lost()
+            due = now - _LIFE_SECONDS
+            for http, (began, told) in [each for each in self._working.items() if each[1][1] <= due]:
                 if self._is_cut_off and http.head.path != _STATUS_PATH:
                     continue
-                pause = min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3 if is_crowded else 0
-                if now - told >= max(pause, _LIFE_SECONDS):
+                if not is_crowded or now - told >= min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3:
                     self._working[http] = began, now
                     http.show_life(is_crowded)
         self._is_showing_life = False
