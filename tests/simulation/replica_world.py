@@ -18,7 +18,7 @@ from world import SimulatedLoop, in_this_thread
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
-from hedgerow.cluster.replicas import blob_handlers, handlers, keep, load, open_objects, writing
+from hedgerow.cluster.replicas import blob_handlers, handlers, keep, load, open_objects, rounds, writing
 from hedgerow.cluster.replicas import names as entries
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
@@ -379,7 +379,7 @@ def simulate(seed, names, story, settings=(), is_coded=False):
         for target, name, value in [
             *(
                 in_this_thread(module, "monotonic", world.loop.time)
-                for module in (time, keeper, load, writing)
+                for module in (time, keeper, load, rounds, writing)
             ),
             *(
                 in_this_thread(random, name, getattr(world.random, name))

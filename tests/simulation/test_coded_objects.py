@@ -11,8 +11,7 @@ from msgspec import msgpack
 from replica_storm import Broken
 from replica_world import SMALL_PIECES, simulate
 
-from hedgerow.cluster.map.coverage import Report
-from hedgerow.cluster.replicas import messages, writing
+from hedgerow.cluster.replicas import messages, rounds, tries
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.keeper import Keeper
 from hedgerow.errors import Unavailable
@@ -108,27 +107,23 @@ def test_every_acknowledged_byte_is_read_back_without_a_largest_minority(names, 
     without_repair(seed, names, lose_a_minority_under_load)
 
 
-def ends_one_early(self, copy, note=writing._Put._note):
-    note(self, copy)
-    if len(self._holders) == self._needed - 1 and not self._ended.done():
-        self._ended.set_result(None)
+def ends_one_early(self, parcel, note=tries.Try.note):
+    note(self, parcel)
+    if len(self.holders) == self._needed - 1 and not self.ended.done():
+        self.ended.set_result(None)
 
 
 def repeats_a_number(self, node):
-    return Held(self._k, self._numbers[node.zone] % self._needed)
+    return self._fragments[self._numbers[node.zone] % self._needed]
 
 
-def counts_holders(placement, name, reports: dict[str, Report]):
-    held = [each for report in reports.values() for each in report.sound]
-    return bool(held) and len(held) >= held[0].k + placement.layout.f
+def counts_holders(map, zones, holders):
+    return len(holders) >= min(holders.values()).k + map.layout.f
 
 
 PLANTED = {
-    "it acknowledges one fragment early": [(writing._Put, "_note", ends_one_early)],
-    "a number counts twice": [
-        (writing._Put, "_held", repeats_a_number),
-        (writing, "_is_covered", counts_holders),
-    ],
+    "it acknowledges one fragment early": [(tries.Try, "note", ends_one_early)],
+    "a number counts twice": [(tries.Try, "_fragment", repeats_a_number), (tries, "covers", counts_holders)],
 }
 
 
@@ -218,7 +213,7 @@ def test_a_hung_disk_does_not_keep_another_zone_from_its_stand_in(is_known_to_be
         writer, hung, down = row_of(world, name)
         hung.puts_wait_until = 10**6
         await down.crash()
-        with patch.object(writing.Writer, "lags", lambda _, node: is_known_to_be_down and node == down.node):
+        with patch.object(rounds.Post, "lags", lambda _, node: is_known_to_be_down and node == down.node):
             await asyncio.wait_for(writer.objects.put(name, data), 1)
         assert len({it.node.zone for it in world.machines.values() if name in it.held()}) == 2
 

@@ -1,7 +1,7 @@
 """Chosen names. A name decides where a cluster keeps the copies, so a choice of names is a choice of machines."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from blake3 import blake3
 
@@ -16,12 +16,8 @@ class Choosing(ABC):
     """Objects for which some names are better than others. Any thread may ask."""
 
     @abstractmethod
-    def choices(self, size_bytes: int) -> int:
-        """How many names are worth trying for an object of this size."""
-
-    @abstractmethod
-    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
-        """The position of the best name, given the first two bytes of each one's hash."""
+    def good_names(self, size_bytes: int) -> Callable[[bytes], bool] | None:
+        """A test of the first two bytes of a hash, for an object of this size. None if any name will do."""
 
 
 def completed(name: str, data: Bytes) -> bytes | None:
@@ -38,7 +34,8 @@ def named(objects: Objects | None, epoch: int, parts: Sequence[Bytes]) -> tuple[
     hasher, salt, size_bytes = blake3(), b"", sum(map(len, parts))
     for part in parts:
         hasher.update(part)
-    if isinstance(objects, Choosing) and (count := objects.choices(size_bytes)) > 1:
-        starts = [hasher.copy().update(each).digest(2) for each in _SALTS[:count]]
-        salt = _SALTS[objects.choose(b"".join(starts), size_bytes)]
+    if isinstance(objects, Choosing) and (is_good := objects.good_names(size_bytes)):
+        for salt in _SALTS:
+            if is_good(hasher.copy().update(salt).digest(2)):
+                break
     return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), b"".join([*parts, salt])

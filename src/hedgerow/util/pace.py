@@ -23,25 +23,26 @@ class Pace:
     """A quick request runs inside `with`."""
 
     def __init__(self) -> None:
-        self._quick = 0
+        self.quick = 0
+        """How many are in progress."""
         self._owed_seconds = 0.0
         self._turns = asyncio.Lock()
 
     def __enter__(self) -> None:
-        self._quick += 1
+        self.quick += 1
         _is_quick.set(True)
 
     def __exit__(self, *_: object) -> None:
-        self._quick -= 1
+        self.quick -= 1
         _is_quick.set(False)
 
     async def give_way(self) -> None:
         """Call it before each step of work that may be heavy."""
-        if not self._quick or _is_quick.get():
+        if not self.quick or _is_quick.get():
             return await asyncio.sleep(0)
         async with self._turns:
             await asyncio.sleep(0)
-            while self._quick and self._owed_seconds >= _LEAST_REST_SECONDS:
+            while self.quick and self._owed_seconds >= _LEAST_REST_SECONDS:
                 began = monotonic()
                 await asyncio.sleep(_LEAST_REST_SECONDS)
                 self._owed_seconds -= monotonic() - began

@@ -38,7 +38,7 @@ async def test_a_refused_copy_keeps_no_payload_alive(rig, writer, size, monkeypa
         if count == 4:
             tracemalloc.start()
         await objects.put(object_name(1, data := rig.random.randbytes(size)), data)
-        while any(objects._writer._stragglers.values()):
+        while any(objects._writer._post._stragglers.values()):
             await asyncio.sleep(0.01)
     assert tracemalloc.get_traced_memory()[0] < 10 * size
 

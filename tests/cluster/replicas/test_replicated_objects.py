@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import asking, open_objects, writing
+from hedgerow.cluster.replicas import asking, open_objects, rounds
 from hedgerow.errors import Unavailable
 from hedgerow.storage import cold
 from hedgerow.storage.copies import Copies, verify_copies
@@ -65,8 +65,8 @@ async def test_bytes_that_do_not_match_their_name_are_refused(rig):
 @with_rig
 async def test_a_stuck_node_holds_up_nothing_and_is_sent_a_bounded_backlog(rig, monkeypatch):
     received = []
-    monkeypatch.setattr(writing, "BACKLOG_BYTES", 5 * writing.LEAST_COST_BYTES)
-    monkeypatch.setattr(writing, "BACKLOG_SECONDS", 1000)
+    monkeypatch.setattr(rounds, "BACKLOG_BYTES", 5 * rounds.LEAST_COST_BYTES)
+    monkeypatch.setattr(rounds, "BACKLOG_SECONDS", 1000)
     rig.describe("a b c")
     await rig.start("a", keeper=False, read=stuck, put=lambda body: stuck(received.append(body)))
     await rig.start("b c", keeper=False)

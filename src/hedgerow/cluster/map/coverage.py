@@ -62,6 +62,19 @@ def coverage(map: Map, epoch: int, reports: Mapping[str, Report]) -> Coverage:
     return Coverage("lost" if whole == zones.keys() - given_up else "unknown")
 
 
+def covers(map: Map, zones: Mapping[str, str], holders: Mapping[str, Held]) -> bool:
+    """Whether the state is "covered", if each of these has one sound fragment. It is quick in the usual case of a put.
+
+    `zones` are those of the last layout's machines, by id.
+    """
+    ks, numbers = zip(*holders.values(), strict=True)
+    if len(set(ks)) == 1 and len(set(numbers)) == len({zones[id] for id in holders if id in zones}) == len(
+        ks
+    ):
+        return len(ks) >= int(ks[0]) + map.layout.f
+    return coverage(map, 0, {id: Report([held]) for id, held in holders.items()}).state == "covered"
+
+
 def _spare_failures(sound: Mapping[str, Collection[Held]], zones: Mapping[str, str]) -> int:
     """Each k counts apart, and each zone and number once. It may be too low where either repeats, never too high."""
     copies, coded = set[str](), defaultdict[int, dict[int, set[str]]](dict)

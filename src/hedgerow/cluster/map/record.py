@@ -104,7 +104,10 @@ class Layout(msgspec.Struct, frozen=True):
 
     def owners(self, slot: int, k: int) -> list[str]:
         """Those that keep an object of k pieces. The rest of the row are spares."""
-        return self.row(slot)[: max(k + self.f, LEAST_OWNERS)]
+        return self.row(slot)[: self.count_owners(k)]
+
+    def count_owners(self, k: int) -> int:
+        return min(max(k + self.f, LEAST_OWNERS), self.width)
 
 
 class Share(msgspec.Struct, frozen=True):

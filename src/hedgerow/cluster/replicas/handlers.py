@@ -13,7 +13,7 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.holder import Holder
-from hedgerow.cluster.replicas.messages import PUT, READ, Deletion, Listed, N, NodeStatus
+from hedgerow.cluster.replicas.messages import PUT, READ, Deletion, Listed, N, NodeStatus, Taken
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.fetching import is_full
 from hedgerow.cluster.replicas.repair.handlers import repair_handlers
@@ -24,9 +24,13 @@ from hedgerow.storage.coding.keys import KEY
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.copies import Verdict
 from hedgerow.storage.mounts import disk_usage
-from hedgerow.storage.objects import NAME
+from hedgerow.storage.objects import NAME, Bytes
 from hedgerow.storage.reserve import using_reserve
 from hedgerow.util.tasks import offload
+
+
+def _unsound(kept: dict[str, Bytes]) -> tuple[str, ...]:
+    return tuple(key for key, data in kept.items() if not (KEY.fullmatch(key) and is_sound(key, data)))
 
 
 def blob_handlers(peers: Peers) -> dict[str, Handler]:
@@ -37,11 +41,11 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
     async def put(body: bytes) -> Body:
         disk.used_at = time.monotonic()
         head, kept = PUT.request(body)
-        for key, data in kept.items():
-            if not KEY.fullmatch(key) or not await offload(len(data), is_sound, key, data):
-                raise Unavailable(f"the bytes that arrived are not those of {key}")
+        for key in (unsound := await offload(len(body), _unsound, kept)):
+            del kept[key]
         with using_reserve(head.uses_reserve), putting_cold(head.is_cold):
-            return msgpack.encode(await holder.take(head.since, kept, is_again=head.is_again))
+            taken = await holder.take(head.since, kept, is_again=head.is_again)
+        return msgpack.encode(Taken(taken.fence, taken.free_share, unsound))
 
     async def read(body: bytes) -> Body:
         disk.used_at = time.monotonic()

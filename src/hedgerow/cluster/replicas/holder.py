@@ -41,8 +41,7 @@ class Holder:
                 kept = {
                     key: it for key, it in kept.items() if key in damaged or key not in keys[name_of(key)]
                 }
-            puts = [self._disk.objects.start_put(key, data) for key, data in kept.items()]
-            await (puts[0] if len(puts) == 1 else asyncio.gather(*puts))
+            await self._disk.objects.start_puts(kept)
             fence = self._disk.fence()
         return Taken(fence, self._disk.free_share())
 

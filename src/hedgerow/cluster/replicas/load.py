@@ -6,27 +6,38 @@ journal/chosen-copies.md has the measurements.
 
 import random
 from collections import defaultdict
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from math import log, prod
+from functools import lru_cache
+from math import log
 from statistics import median
 from time import monotonic
+from typing import TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hedgerow.cluster.calls.delays import NEWS_WEIGHT, Delay
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.record import SLOTS, Layout
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
 from hedgerow.storage.naming import MOST_CHOICES
 
-BYTES_A_CHOICE = 4 << 10
-"""Trying a name costs about as much as hashing this much more."""
+_Ranking: TypeAlias = tuple[Sequence[float], Sequence[float]]
+"""Each slot's cost, and the lowest of those in order."""
+
+LEAST_TRIES, MOST_TRIES = 16, MOST_CHOICES // 8
+BYTES_A_TRY = 4 << 10
+"""A name is good if a better one would take so many tries, on average. One costs about as much as hashing this."""
 DOUBLING_BYTES = 512 << 10
 """A put of this size is expected to take twice as long as a tiny one."""
 LEAST_DELAY_SECONDS = 0.004
 """Below this, a machine is simply idle."""
 FAILURE_SECONDS = 5.0
 """What a refusal counts as."""
+OUTLOOK_SECONDS = 0.1
+"""Puts share one view of the machines for this long."""
 NOISE = 0.25
 """It keeps writers that know the same from all choosing the same."""
 
@@ -46,11 +57,28 @@ class _Machine(Delay):
 
     free_share: float = 1
     usual_seconds: float = 0
-    """Refusals are left out of it, or they would make later puts wait longer for a disk that hangs."""
+    """Refusals are left out, or they would make puts wait longer for a disk that hangs."""
 
     def room(self, now: float) -> float:
         """A machine that has not been tried lately may be empty, or nobody would ever find out."""
         return max(self.free_share, 1e-9) if now - self.timed_at < ROOM_KNOWN_SECONDS else 1
+
+
+class Outlook:
+    """How long a tiny put to each machine is expected to take, by id."""
+
+    def __init__(self, placement: Placement, made_at: float, delays: dict[str, float], usual: float) -> None:
+        self.placement, self.made_at, self.delays = placement, made_at, delays
+        self._usual, self._longest = usual, max(delays.values())
+        self.costs: dict[bool, NDArray[np.float32]] = {}
+        self.rankings: dict[int, _Ranking] = {}
+
+    def usual_seconds(self, size_bytes: int) -> float:
+        return self._usual * _weight(size_bytes)
+
+    def slower_than(self, seconds: float, size_bytes: int) -> list[str]:
+        limit = seconds / _weight(size_bytes)
+        return [id for id, delay in self.delays.items() if delay > limit] if self._longest > limit else []
 
 
 class Load:
@@ -61,13 +89,14 @@ class Load:
         self._me = peers.live.me
         self._peers = peers
         self._machines = defaultdict[str, _Machine](_Machine)
+        self._outlook: Outlook | None = None
 
     def begin(self, node: Node) -> float:
         self._machines[node.id].begin(now := monotonic())
         return now
 
     def end(self, node: Node, began: float, size_bytes: int, free_share: float | None) -> None:
-        """A put has ended. If it failed, there is no `free_share`."""
+        """A call has ended. If it failed, there is no `free_share`."""
         machine, now = self._machines[node.id], monotonic()
         seconds = FAILURE_SECONDS if free_share is None else (now - began) / _weight(size_bytes)
         machine.end(now, seconds)
@@ -78,23 +107,39 @@ class Load:
     def expected_seconds(self, node: Node, size_bytes: int) -> float:
         return self._expected(node, monotonic()) * _weight(size_bytes)
 
-    def usual_seconds(self, size_bytes: int) -> float:
-        delays = [it.usual_seconds for it in self._machines.copy().values() if it.usual_seconds]
-        return median(delays or [LEAST_DELAY_SECONDS]) * _weight(size_bytes)
+    def outlook(self) -> Outlook:
+        now, placement, known = monotonic(), self._placement(), self._outlook
+        if known and known.placement is placement and now < known.made_at + OUTLOOK_SECONDS:
+            return known
+        delays = {node.id: self._expected(node, now) for node in placement.nodes}
+        timed = [it.usual_seconds for it in self._machines.copy().values() if it.usual_seconds]
+        self._outlook = known = Outlook(placement, now, delays, median(timed or [LEAST_DELAY_SECONDS]))
+        return known
 
-    def choices(self, size_bytes: int) -> int:
-        placement = self._placement()
-        if len(placement.layout.machines) <= (owners := _count_owners(placement, size_bytes)):
-            return 1
-        most = min(8 * prod(map(len, _rivals(placement, owners))), MOST_CHOICES)
-        return min(most, 16 + size_bytes // BYTES_A_CHOICE)
+    def good_names(self, size_bytes: int) -> Callable[[bytes], bool] | None:
+        placement = (outlook := self.outlook()).placement
+        if len(placement.layout.machines) <= (
+            count := placement.layout.count_owners(placement.usual_k(size_bytes))
+        ):
+            return None
+        if (ranking := outlook.rankings.get(count)) is None:
+            ranking = outlook.rankings[count] = self._ranking(outlook, count)
+        costs, in_order = ranking
+        tries = min(LEAST_TRIES + size_bytes // BYTES_A_TRY, MOST_TRIES)
+        limit = max(in_order[SLOTS // tries], in_order[0] + NOISE)
+        return lambda start: costs[int.from_bytes(start) >> 4] <= limit
 
-    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
-        count = _count_owners(placement := self._placement(), size_bytes)
-        costs = {id: cost for rivals in _rivals(placement, count) for id, cost in self._costs(rivals).items()}
-        by_position = np.array([costs[id] for id in placement.layout.machines])
-        owners = placement.layout.table()[np.frombuffer(hash_starts, ">u2") >> 4, :count]
-        return int(by_position[owners].sum(axis=1).argmin())
+    def _ranking(self, outlook: Outlook, count: int) -> _Ranking:
+        """Of the slots, for objects with so many owners."""
+        layout, teams = outlook.placement.layout, list(outlook.placement.zones.values())
+        if (has_spares := count < len(teams)) not in outlook.costs:
+            # The groups whose machines can take bytes off each other.
+            groups = [[node for team in teams for node in team]] if has_spares else teams
+            found = {id: cost for rivals in groups for id, cost in self._costs(outlook, rivals).items()}
+            outlook.costs[has_spares] = np.array([found[id] for id in layout.machines], np.float32)
+        costs = _ownership(layout, count) @ outlook.costs[has_spares]
+        count = SLOTS // LEAST_TRIES + 1
+        return costs.data, np.sort(np.partition(costs, count)[:count]).data
 
     def _expected(self, node: Node, now: float) -> float:
         is_suspect = self._peers.is_suspect(node, None) and node.id != self._me.id
@@ -102,9 +147,9 @@ class Load:
             self._machines[node.id].expected(now), FAILURE_SECONDS if is_suspect else LEAST_DELAY_SECONDS
         )
 
-    def _costs(self, rivals: list[Node]) -> dict[str, float]:
-        now, machines = monotonic(), [self._machines[node.id] for node in rivals]
-        delays = [self._expected(node, now) for node in rivals]
+    def _costs(self, outlook: Outlook, rivals: list[Node]) -> dict[str, float]:
+        now, machines = outlook.made_at, [self._machines[node.id] for node in rivals]
+        delays = [outlook.delays[node.id] for node in rivals]
         usual_delay = median(delays)
         usual_share = median([machine.room(now) for machine in machines])
         costs = {}
@@ -118,14 +163,12 @@ class Load:
         return costs
 
 
-def _count_owners(placement: Placement, size_bytes: int) -> int:
-    return len(placement.layout.owners(0, placement.usual_k(size_bytes)))
-
-
-def _rivals(placement: Placement, owners: int) -> list[list[Node]]:
-    """The groups whose machines can take bytes off each other."""
-    teams = list(placement.zones.values())
-    return [[node for team in teams for node in team]] if owners < len(teams) else teams
+@lru_cache(32)
+def _ownership(layout: Layout, count: int) -> NDArray[np.float32]:
+    """For each slot and machine, 1 if that is among the first so many of the row."""
+    found = np.zeros((SLOTS, len(layout.machines)), np.float32)
+    np.put_along_axis(found, layout.table()[:, :count], 1, axis=1)
+    return found
 
 
 def _weight(size_bytes: int) -> float:

@@ -40,6 +40,8 @@ class Taken(NamedTuple):
     fence: int
     """A put for an older layout than this does not count."""
     free_share: float
+    unsound: tuple[str, ...] = ()
+    """The keys that came with bytes which are not theirs. The rest were stored."""
 
     def check(self, since: int) -> "Taken":
         if self.fence > since:
@@ -62,9 +64,6 @@ class _Put:
     name = "put"
     _head, taken = msgpack.Decoder(PutHead).decode, msgpack.Decoder(Taken).decode
 
-    async def call(self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]) -> Taken:
-        return self.taken(await self.start(peers, node, since, kept)).check(since)
-
     def start(
         self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]
     ) -> asyncio.Future[bytes]:
@@ -81,7 +80,8 @@ class _Put:
     def request(self, body: Bytes) -> tuple[PutHead, dict[str, Bytes]]:
         encoded, rest = _parted(body)
         head = self._head(encoded)
-        return head, dict(zip(head.lengths, _cut(rest, head.lengths.values()), strict=True))
+        ends = pairwise(accumulate(head.lengths.values(), initial=0))
+        return head, {key: rest[start:stop] for key, (start, stop) in zip(head.lengths, ends, strict=True)}
 
 
 class _Read:

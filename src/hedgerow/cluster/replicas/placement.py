@@ -25,6 +25,7 @@ class Placement:
         """Every machine that may hold something, the dead and the retiring too."""
         self.zones: dict[str, list[Node]] = {}
         """The machines that take puts."""
+        self.zone_of = {id: self.by_id[id].zone for id in self.layout.machines}
         for id in self.layout.machines:
             self.zones.setdefault(self.by_id[id].zone, []).append(self.by_id[id])
 

@@ -95,11 +95,8 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]:
         return await self._reader.get_many(wanted)
 
-    def choices(self, size_bytes: int) -> int:
-        return self._writer.load.choices(size_bytes)
-
-    def choose(self, hash_starts: bytes, size_bytes: int) -> int:
-        return self._writer.load.choose(hash_starts, size_bytes)
+    def good_names(self, size_bytes: int) -> Callable[[bytes], bool] | None:
+        return self._writer.load.good_names(size_bytes)
 
     def place(self, name: str) -> Place | None:
         return self._own.place(name) if self._own else None

@@ -10,7 +10,7 @@ from functools import partial
 from itertools import chain, groupby
 from pathlib import Path
 from time import monotonic
-from typing import NamedTuple, TypeAlias, TypeVar
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +35,7 @@ from hedgerow.storage.objects import (
     epoch_prefix,
     hash_of,
     matches,
+    prefix_of,
 )
 from hedgerow.storage.reserve import reserve_is_open, using_reserve
 from hedgerow.storage.syncing import sync_folder
@@ -64,8 +65,7 @@ class _Kind(NamedTuple):
 
 
 class _Put(NamedTuple):
-    name: str
-    data: Bytes
+    objects: list[tuple[str, Bytes]]
     stored: asyncio.Future[None]
     kind: _Kind
     """One write has puts of one kind."""
@@ -108,13 +108,26 @@ class LoggedObjects(FolderObjects):
 
     def start_put(self, name: str, data: Bytes) -> asyncio.Future[None]:
         """`put`, for a caller who would otherwise need a task."""
-        data = memoryview(data).cast("B")
-        if len(data) > records.LARGEST_BYTES or super().holds(name):
-            return spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data))
+        return self.start_puts({name: memoryview(data).cast("B")})
+
+    def start_puts(self, objects: Mapping[str, Bytes]) -> asyncio.Future[Any]:
+        """The same for many. The small ones of an epoch share one write, and its outcome."""
+        puts, small = list[asyncio.Future[None]](), dict[str, list[tuple[str, Bytes]]]()
+        for name, data in objects.items():
+            if len(data) > records.LARGEST_BYTES or self.has_file(name):
+                puts.append(spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data)))
+            else:
+                small.setdefault(prefix_of(name), []).append((name, data))
+        for group in small.values():
+            for at in range(0, len(group), RECORDS_A_WRITE):
+                puts.append(self._start_appending(group[at : at + RECORDS_A_WRITE]))
+        return puts[0] if len(puts) == 1 else asyncio.gather(*puts)
+
+    def _start_appending(self, objects: list[tuple[str, Bytes]]) -> asyncio.Future[None]:
         loop = asyncio.get_running_loop()
-        if not (kind := _Kind(epoch_of(name), reserve_is_open(), cold.is_cold())).is_cold:
+        if not (kind := _Kind(epoch_of(objects[0][0]), reserve_is_open(), cold.is_cold())).is_cold:
             self._shared_until = monotonic() + cold.SHARED_SECONDS
-        self._waiting.append(_Put(name, data, stored := loop.create_future(), kind))
+        self._waiting.append(_Put(objects, stored := loop.create_future(), kind))
         if not self._is_appending:
             self._is_appending = True
             loop.call_soon(self._append_next)
@@ -281,10 +294,12 @@ class LoggedObjects(FolderObjects):
         waiting, batch, self._waiting = self._waiting, list[_Put](), []
         kind = next((put for put in waiting if not (self._was_cold and put.kind.is_cold)), waiting[0]).kind
         room, self._was_cold = cold.step_bytes(self._is_shared()), kind.is_cold
+        count = 0
         for put in waiting:
-            if room > 0 and len(batch) < RECORDS_A_WRITE and put.kind == kind:
+            if room > 0 and count + len(put.objects) <= RECORDS_A_WRITE and put.kind == kind:
                 batch.append(put)
-                room -= len(put.data) * kind.is_cold
+                count += len(put.objects)
+                room -= sum(len(data) for _, data in put.objects) if kind.is_cold else 0
             else:
                 self._waiting.append(put)
         return batch
@@ -294,7 +309,7 @@ class LoggedObjects(FolderObjects):
             self._is_appending = False
             return
         epoch, uses_reserve, _ = (batch := self._next_batch())[0].kind
-        parts = records.frames(epoch, [(hash_of(put.name), put.data) for put in batch])
+        parts = records.frames(epoch, [(hash_of(name), data) for put in batch for name, data in put.objects])
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
 
@@ -327,7 +342,8 @@ class LoggedObjects(FolderObjects):
         if written != size:
             cause = os.strerror(-written) if written < 0 else _TORN
             error = Unavailable(f"cannot write objects in {self.path}: {cause}")
-            spawn(self._answer_after(partial(self._doubt, [put.name for put in batch]), batch, error))
+            names = [name for put in batch for name, _ in put.objects]
+            spawn(self._answer_after(partial(self._doubt, names), batch, error))
         elif self.changes.is_noted(batch[0].kind.epoch):
             self._answer(batch, None)
         else:
@@ -354,7 +370,7 @@ class LoggedObjects(FolderObjects):
         self.changes.note(epoch_of(name))
 
     def _answer(self, batch: list[_Put], error: Exception | None) -> None:
-        for _, _, stored, _ in batch:
+        for _, stored, _ in batch:
             if stored.done():
                 continue
             if error:

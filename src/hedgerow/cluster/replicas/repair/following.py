@@ -35,8 +35,9 @@ from hedgerow.cluster.replicas.repair.census import Census, unheard, within
 from hedgerow.cluster.replicas.repair.duties import NOWHERE, era_of, positions, zone_positions
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
 from hedgerow.cluster.replicas.repair.messages import FEED, LIST, FeedPage, FeedRequest, ListRequest
+from hedgerow.cluster.replicas.rounds import BACKLOG_SECONDS
 from hedgerow.cluster.replicas.stragglers import Stragglers
-from hedgerow.cluster.replicas.writing import BACKLOG_SECONDS, RESTART_SECONDS
+from hedgerow.cluster.replicas.writing import RESTART_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import map_limited, retry, side_by_side
