@@ -123,7 +123,9 @@ class Mover:
             self._failed, self._has_placed = set(), False
             try:
                 if len(map.layouts) > 1:
-                    await self._walk(map)
+                    team = await self._team(map)
+                    began = time.monotonic()  # To wait for the team is no work, and earns no rest.
+                    await self._walk(map, team)
                     ratio = (
                         IDLE_REST_RATIO if (self.crowded or self.failing) and not self._has_placed else 0.0
                     )
@@ -138,8 +140,7 @@ class Mover:
                 async with asyncio.timeout(rest_seconds):
                     await self._live.newer(map.version)
 
-    async def _walk(self, map: Map) -> None:
-        team = await self._team(map)
+    async def _walk(self, map: Map, team: tuple[str, ...]) -> None:
         if self.walked[:2] != (map.version, team):
             self.walked = Walked(map.version, team, start_of(map.watermark))
         slots, start, left = share_of(map.layout, team, self._live.me.id), self.walked.end, Left()
