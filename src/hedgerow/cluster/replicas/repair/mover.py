@@ -48,7 +48,9 @@ from hedgerow.cluster.replicas.repair.placing import Left, Placer
 from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at
 from hedgerow.cluster.replicas.repair.roll_call import Missed, Published
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage.coding.fragments import HEADER_BYTES
 from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.storage.coding.pieces import Cut
 from hedgerow.util.tasks import map_limited, side_by_side
 
 BATCHES_AT_ONCE = 3
@@ -340,6 +342,7 @@ class Mover:
                 0 if id in self._failed else self._heard[id].rooms[effect] if id in self._heard else math.inf
             )
 
+        size_bytes = self._placer.refused_sizes.get(name) or size_bytes
         if all(room(id, "adds") >= size_bytes for id in holdings) or not plans.decoding(holdings):
             return []
         if plans.can_wait(map, name, holdings) or not (plan := plans.plan(map, name, size_bytes, holdings)):
@@ -350,7 +353,8 @@ class Mover:
         return [
             id
             for id, held in lacking.items()
-            if room(id, plan.effect(id, holdings[id])) < size_bytes // held.k
+            if room(id, plan.effect(id, holdings[id]))
+            < Cut(size_bytes, held.k).piece_bytes + HEADER_BYTES * (held.k > 1)
         ]
 
     def _is_for_another(self, layout: Layout, team: Collection[str], key: str, holdings: Holdings) -> bool:

@@ -21,11 +21,12 @@ from hedgerow.cluster.replicas.repair.messages import DROP, GIVE, READ_BACK, Gif
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
 from hedgerow.storage.objects import Bytes, Damaged, Lost
-from hedgerow.util.tasks import map_limited, offload
+from hedgerow.util.tasks import Cache, map_limited, offload
 
 DELETION_SECONDS = 10
 """An object that outlasts a note of its deletion by this long is moved like any other. A restore has brought it back,
 or a machine missed the deletion, and the collector will come again."""
+_SIZES_KEPT = 10_000
 
 digest = xxh3_128_digest
 logger = logging.getLogger(__name__)
@@ -50,6 +51,8 @@ class Left:
 class Placer:
     def __init__(self, peers: Peers, maker: Maker) -> None:
         self.are_users_busy = False
+        self.refused_sizes = Cache[int](_SIZES_KEPT)
+        """Of objects that were read in vain. A listing may show only a short last piece, and so too small a size."""
         self._peers = peers
         self._maker = maker
         self._seen_deleted: dict[str, float] = {}
@@ -116,12 +119,20 @@ class Placer:
             gift = Gift({key: stored[key] for key in keys}, replaces, undeletes, effects[id])
             receipt = await self._send(id, gift)
             are_busy.append(receipt.are_users_busy)
-            left.deferred.update(name_of(key) for key in receipt.crowded_out)
+            for name in (name_of(key) for key in receipt.crowded_out):
+                left.deferred.add(name)
+                self.refused_sizes.put(name, len(objects[name]), 1)
             left.crowded.update([id] * bool(receipt.crowded_out))
             return []
 
         are_busy: list[bool] = []
-        await _ask_each(lacking, give, left)
+        # Those that may use the reserve come last, or they would keep it for an object that is then deferred.
+        for frees in False, True:
+            some = {
+                id: [it for it in keys if (effects[id][it] == "frees") == frees]
+                for id, keys in lacking.items()
+            }
+            await _ask_each(some, give, left)
         self.are_users_busy = any(are_busy)
         # It comes after every gift. So a machine that loses its own afterwards finds the others', and makes it again.
         read_back = partial(self._read_back, map, digests)

@@ -33,6 +33,6 @@ def rooms_of(disk: Disk, stored_bytes: int) -> dict[Effect, int]:
     room, reserve = disk.objects.room(), reserve_bytes(disk_usage(disk.objects.path).total)
     return {
         "frees": room + reserve // 2,
-        "moves": room - LEAST_ROOM_BYTES // 2,
+        "moves": room - LEAST_ROOM_BYTES,
         "adds": min(room - LEAST_ROOM_BYTES, Room(stored_bytes, room + reserve).spare_bytes),
     }
