@@ -16,7 +16,7 @@ from hedgerow.cluster.replicas.holder import Holder
 from hedgerow.cluster.replicas.messages import PUT, READ, Deletion, Listed, N, NodeStatus, Taken
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.fetching import is_full
-from hedgerow.cluster.replicas.repair.handlers import repair_handlers
+from hedgerow.cluster.replicas.repair.handlers import are_users_busy, repair_handlers
 from hedgerow.cluster.replicas.repair.rooms import disk_of, rooms_of
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.fragments import is_sound
@@ -81,6 +81,7 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
             disk=disk_of(disk.objects.path),
             full=is_full(disk),
             rooms=rooms_of(disk, progress.stored_bytes),
+            are_users_busy=are_users_busy(disk),
         )
 
     return {

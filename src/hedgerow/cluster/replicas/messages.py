@@ -217,6 +217,7 @@ class NodeStatus(Progress, kw_only=True):
     disk: str = ""
     rooms: dict[Effect, int] = {}
     """For gifts, in bytes."""
+    are_users_busy: bool = False
 
 
 PUT = _Put()

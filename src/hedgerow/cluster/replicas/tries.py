@@ -19,11 +19,11 @@ STAND_IN_TRIES = 2
 LEAST_PATIENCE_SECONDS = 0.1
 PATIENCE_RATIO = 5
 """A spare is sent a copy when an owner takes this many times as long as is usual."""
-HASTY_SHARE = 0.03
+HASTY_SHARE = 0.02
 HASTY_BURST_BYTES = 2 << 20
-"""Such copies are at most this share of the bytes, since on busy disks they only add to the wait."""
 LEAST_HASTY_BYTES = 16 << 10
-"""A smaller copy counts as this much: whatever its size, it takes many calls to drop it again."""
+"""Such puts are at most this share of the bytes. To drop a spare's fragment again, a keeper reads the whole object, and
+has every owner read its own back, which costs several times as much as the put did."""
 MOST_PATIENCE_SECONDS = 0.5
 """After this, or after the usual patience if that is longer, a spare is sent a copy regardless."""
 
@@ -204,11 +204,12 @@ class Try:
         self._untried = sorted((node for node in self._row if node.zone not in taken), key=self._lags)
 
     def _doubt(self, nodes: list[Node]) -> None:
-        cost_bytes = max(len(self._made[0][-1]), LEAST_HASTY_BYTES)
-        for node in nodes:
-            if node not in self._slow and self._haste.credit_bytes > 0:
-                self._haste.credit_bytes -= cost_bytes * (len(self._slow) < len(self._untried))
-                self._slow.add(node)
+        """Only if the spares could end the put without them."""
+        nodes = [node for node in nodes if node not in self._slow]
+        others = len(self._placement.layout.machines) - len({*nodes, *self._slow, *self._away})
+        if nodes and others >= self._needed and self._haste.credit_bytes > 0:
+            self._haste.credit_bytes -= max(len(self._data), LEAST_HASTY_BYTES)
+            self._slow.update(nodes)
 
     def _top_up(self) -> None:
         """First the row, and then others in its zones. One that lags is not tried merely because some are slow."""

@@ -25,6 +25,10 @@ BUSY_SECONDS = 0.5
 """A node counts as busy for this long after a user's put or read."""
 
 
+def are_users_busy(disk: Disk) -> bool:
+    return time.monotonic() < disk.used_at + BUSY_SECONDS
+
+
 def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
     feed, maker, drops = Feed(peers.live, disk), Maker(disk, peers), Drops(disk.notes)
     arriving_bytes = 0
@@ -47,7 +51,7 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
                 await disk.put_fetched(stored, replaces=gift.replaces, undeletes=gift.undeletes)
         finally:
             arriving_bytes -= size_bytes
-        return Receipt(time.monotonic() < disk.used_at + BUSY_SECONDS, crowded_out)
+        return Receipt(are_users_busy(disk), crowded_out)
 
     async def read_back(request: Versioned) -> list[bytes | None]:
         if disk.progress().version < request.version:

@@ -57,6 +57,8 @@ BATCHES_AT_ONCE = 3
 BUSY_REST_RATIO = 1
 """While users put or read, it places one batch at a time, and rests this many times as long after each."""
 REST_SECONDS = 1.0
+BUSY_TIDY_REST_SECONDS = 10
+"""What is only out of place is safe. A pass calls every machine several times, so under load it waits for more."""
 IDLE_REST_RATIO = 20
 ROLL_CALL_REST_RATIO = 4
 LONGEST_REST_SECONDS = 20
@@ -134,6 +136,8 @@ class Mover:
                 else:
                     await self._tidy(map)
                     ratio = 0.5 if self._has_placed else IDLE_REST_RATIO
+                    if self._has_placed and any(it.are_users_busy for it in self._heard.values()):
+                        rest_seconds = BUSY_TIDY_REST_SECONDS
                 rest_seconds += min(ratio * (time.monotonic() - began), LONGEST_REST_SECONDS)
             except Unavailable as error:
                 logger.debug("cannot move objects now: %s", error)
