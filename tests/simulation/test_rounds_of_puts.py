@@ -49,7 +49,7 @@ def test_a_crowds_puts_share_calls_and_wait_little(crowd, most_calls, usual_seco
         calls = count_calls(world, PUT)
         took = await asyncio.gather(*(put(world, number / 500) for number in range(200)))
         assert 0 < max(calls.values()) <= most_calls
-        assert median(took) < usual_seconds and max(took) < 0.09
+        assert median(took) < usual_seconds and max(took) < 9 * rounds.SECONDS_A_HOLDER
         for name, data in world.published.items():
             assert await world.machines["b"].objects.get(name) == data
 

@@ -31,7 +31,7 @@ from hedgerow.util.tasks import drop_frames, spawn
 CROWD_SHARE = 1 / 3
 ENOUGH_PUTS = 32
 """Half of the writes that a front admits at once."""
-SECONDS_A_HOLDER = 0.01
+SECONDS_A_HOLDER = 0.02
 MOST_SECONDS = 0.3
 """Rounds are at most so far apart, for each machine that they call, and in all."""
 COMPANY_SECONDS = 1.0
