@@ -149,6 +149,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands. Writers now gather on a few of the fronts. |
 | [few-busy-fronts](few-busy-fronts.md) | Writers gather on as few fronts as their load needs, which send at once. | Stands |
 | [what-a-message-costs](what-a-message-costs.md) | Wake-ups and page faults are dear, so heaps lie in huge pages. | Stands |
+| [the-plain-path](the-plain-path.md) | A fork's first write needs no draft and no queue, and every operation's wrapping is lean. | Stands |
+| [overlapping-merges](overlapping-merges.md) | A merge that has rivals reads them ahead. | Stands |
 | [what-a-cycle-executes](what-a-cycle-executes.md) | A front waits for memory, not instructions. It makes fewer calls, and an idle node does less. | Stands |
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |

@@ -1,5 +1,6 @@
 """The parts of an open store, which every operation uses."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -12,7 +13,7 @@ import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.coordination.answers import Answers, MemoryBoard
-from hedgerow.engine.coordination.joining import Turns
+from hedgerow.engine.coordination.joining import Running
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.memo import Facts, Serials
@@ -106,7 +107,8 @@ class Engine:
     """As it was at the opening. A process opens the store again when it changes."""
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
-    turns: Turns = field(default_factory=Turns)
+    running: Running = field(default_factory=Running)
+    reading_ahead: set[asyncio.Task[None]] = field(default_factory=set)
     recall: Recall = field(default_factory=Recall)
     errands: Errands = field(default_factory=Errands)
     lookups: Lookups = field(default_factory=Lookups)

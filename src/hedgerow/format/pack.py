@@ -6,6 +6,7 @@ its own name, so as stored, a pointer within the pack is the position alone.
 
 from collections.abc import Callable, Sequence
 from datetime import datetime
+from functools import lru_cache
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
@@ -202,6 +203,7 @@ def pointer(pack: str, position: int) -> Pointer:
     return f"{pack}{position:02x}"
 
 
+@lru_cache(1024)
 def split(pointer: Pointer) -> tuple[str, int]:
     return pointer[:NAME_LENGTH], int(pointer[NAME_LENGTH:], 16)
 
@@ -212,6 +214,12 @@ def encode(commits: list[StoredCommit], nodes: list[Node]) -> bytes:
     if len(data) < _COMPRESSED_BYTES:
         return data
     return msgspec.msgpack.encode((VERSION, len(data), pa.compress(data, "zstd", asbytes=True)))
+
+
+def of_one(commit: StoredCommit, data: bytes) -> Pack | None:
+    """What `decode` gives for the new pack of this commit and no nodes, unless that is compressed."""
+    is_compressed = isinstance(_SIZE.decode(_HEAD.decode(data).size_or_commits), int)
+    return None if is_compressed else Pack((commit,), (), len(data), VERSION)
 
 
 def decode(name: str, data: Bytes) -> Pack:
@@ -251,7 +259,10 @@ def decode(name: str, data: Bytes) -> Pack:
         if isinstance(node, NoteNode):
             return replace(node, children=whole_trees(node.children))
         if isinstance(node, Inner):
-            return Inner({slot: (whole(child), rows) for slot, (child, rows) in node.children.items()})
+            own = {
+                slot: (name + at, rows) for slot, (at, rows) in node.children.items() if not at[NAME_LENGTH:]
+            }
+            return Inner(node.children | own)
         if isinstance(node, Leaf):
             return replace(node, large={number: whole(mask) for number, mask in node.large.items()})
         return node

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from datetime import datetime
+from functools import lru_cache
 from typing import TypeAlias
 
 import msgspec
@@ -187,12 +188,19 @@ def recording(
     op_id: str, record: OpRecord, confirmation: Mapping[str, int]
 ) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The guards and changes that give an op id its outcome, and spend the ticket among those guards."""
-    spent = {key: None for key, ticket in confirmation.items() if ticket and key.startswith(BARRED)}
-    return {**confirmation, OP + op_id: 0}, {OP + op_id: encode(record), **spent}
+    changes: dict[str, bytes | None] = {OP + op_id: encode(record)}
+    for key, ticket in confirmation.items():
+        if ticket and key.startswith(BARRED):
+            changes[key] = None
+    return {**confirmation, OP + op_id: 0}, changes
 
 
 def ref_in(entry: Entry | None) -> Ref | None:
-    return decode(entry.value, type=Ref) if entry and entry.value != TOMBSTONE else None
+    return _decode_ref(entry.value) if entry and entry.value != TOMBSTONE else None
+
+
+_decode_ref = lru_cache(512)(msgspec.msgpack.Decoder(Ref).decode)
+"""One operation asks for its refs many times."""
 
 
 def name_of(line: str) -> str:

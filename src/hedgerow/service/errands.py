@@ -11,7 +11,7 @@ import pyarrow as pa
 from hedgerow.api.access import OWNER
 from hedgerow.api.request import Request
 from hedgerow.engine import identity
-from hedgerow.engine.coordination.joining import Turns
+from hedgerow.engine.coordination.joining import Running
 from hedgerow.engine.core import Engine, LocalCommitter
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.landing.errands import Errands, Mandate, Offer
@@ -98,5 +98,5 @@ async def _run(engine: Engine, coordinator: Coordinator, errand: bytes, mandate:
     request, data = await offload(len(body), wire.decode_request, body, REQUESTS[kind])
     errands = Errands(mandate)
     committer = LocalCommitter(cast(BoundRefs, engine.refs), engine.commits, engine.recall, errands)
-    helper = replace(engine, committer=committer, errands=errands, turns=Turns())
+    helper = replace(engine, committer=committer, errands=errands, running=Running())
     await briefly(partial(serve, helper, coordinator, OWNER, request, data))

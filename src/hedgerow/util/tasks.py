@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import filterfalse
 from typing import Any, Generic, TypeVar
 
 from hedgerow.util import _recent, room
@@ -200,22 +201,31 @@ class Cache(_recent.Recent[T]):
 
     def __init__(self, budget_bytes: int) -> None:
         super().__init__(budget_bytes)
-        self._loading: dict[Hashable, asyncio.Task[T]] = {}
+        self._loading: dict[Hashable, list[asyncio.Future[T]]] = {}
 
     async def load(self, key: Hashable, fetch: Callable[[], Awaitable[tuple[T, int]]]) -> T:
         """Return the cached value, or fetch it with its size, once for all who ask meanwhile."""
         if (value := self.get(key)) is not None:
             return value
-
-        async def fill() -> T:
-            room.keeper.set(None)
-            try:
-                value, size_bytes = await fetch()
-            finally:
-                del self._loading[key]
-            self.put(key, value, size_bytes)
-            return value
-
         if key not in self._loading:
-            self._loading[key] = spawn(fill())
-        return await asyncio.shield(self._loading[key])
+            self._loading[key] = []
+            spawn(self._fill(key, fetch))
+        answer: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._loading[key].append(answer)
+        return await answer
+
+    async def _fill(self, key: Hashable, fetch: Callable[[], Awaitable[tuple[T, int]]]) -> None:
+        """It answers the callers itself. Through `shield`, they would wait for one more turn of a busy loop."""
+        room.keeper.set(None)
+        waiting = self._loading[key]
+        try:
+            value, size_bytes = await fetch()
+            self.put(key, value, size_bytes)
+            for answer in filterfalse(asyncio.Future.done, waiting):
+                answer.set_result(value)
+        except Exception as error:
+            for answer in filterfalse(asyncio.Future.done, waiting):
+                answer.set_exception(error)
+        finally:
+            del self._loading[key]
+            abandon(waiting)

@@ -11,8 +11,11 @@ lease any more, and a holder that is still at work starts again, which reads tha
 """
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from contextvars import Context
+from itertools import count
 from typing import TypeVar
 
 from hedgerow.engine.coordination import lease
@@ -27,78 +30,140 @@ T = TypeVar("T")
 _WATCH_SECONDS = 0.1
 
 
-class Turns:
-    """The op ids that this process is working on, each with those who wait for it."""
+class Running:
+    """The operations that this process is working on. One timer finds those that have become slow."""
 
     def __init__(self) -> None:
         self._waiting: dict[str, list[asyncio.Future[None]]] = {}
+        """For each op id, the resubmissions that wait for it."""
+        self.quick: dict[Run, float] = {}
+        """Oldest first, with the time at which each becomes slow."""
+        self.lease_keys = map(f"{records.LEASE}{os.urandom(8).hex()}{{:x}}".format, count())
+        self._timer: asyncio.TimerHandle | None = None
 
-    async def take(self, op_id: str, work: Callable[[], Awaitable[T]]) -> T:
-        while op_id in self._waiting:
-            self._waiting[op_id].append(ended := asyncio.get_running_loop().create_future())
+    async def alone(self, run: "Run", work: Callable[[], Awaitable[T]]) -> T:
+        """Run `work`, which calls `run.before_attempt`. If it has to give way, run it again after the other."""
+        while run.op_id in self._waiting:
+            self._waiting[run.op_id].append(ended := asyncio.get_running_loop().create_future())
             await ended
-        self._waiting[op_id] = []
+        self._waiting[run.op_id] = []
         try:
-            return await work()
+            while True:
+                try:
+                    return await work()
+                except asyncio.CancelledError:
+                    if not run.was_only_interrupted():
+                        raise
+                finally:
+                    self.quick.pop(run, None)
+                    if run.contest:
+                        await run.withdraw(run.contest)
+                await run.follow_other()
         finally:
-            for ended in self._waiting.pop(op_id):
+            for ended in self._waiting.pop(run.op_id):
                 if not ended.done():
                     ended.set_result(None)
 
+    def watch(self, run: "Run") -> None:
+        loop = run.task.get_loop()
+        self.quick[run] = due = loop.time() + lease.SLOW_SECONDS
+        if not self._timer:
+            self._timer = loop.call_at(due, self._look, loop, due, context=Context())
 
-class OpLease:
-    def __init__(self, refs: Refs, op_id: str, is_failover: bool, is_errand: bool) -> None:
+    def _look(self, loop: asyncio.AbstractEventLoop, now: float) -> None:
+        self._timer, now = None, max(now, loop.time())
+        for run, due in list(self.quick.items()):
+            if due > now:
+                self._timer = loop.call_at(due, self._look, loop, due)
+                break
+            run.take_leases()
+
+
+class Run:
+    """One submission of an op id. While it is quick, it has no key, task or timer."""
+
+    contest: asyncio.Task[None] | None = None
+    _taking: asyncio.Task[Lease | None] | None = None
+    _lease: Lease | None = None
+    _is_interrupted = False
+    _epoch = 0
+
+    def __init__(self, running: Running, refs: Refs, op_id: str, is_failover: bool, is_errand: bool) -> None:
         """An errand is meant to run beside its holder, so it has a key of its own."""
+        task = asyncio.current_task()
+        assert task
+        self.op_id, self.task = op_id, task
+        self.lease_key = next(running.lease_keys)
+        """That of its own lease, which keeps its epoch open, and shows its reservations to be alive."""
         self.key = f"{records.LEASE}{'errand/' if is_errand else ''}{records.OP}{op_id}"
-        self._record_key = records.OP + op_id
-        self._refs = refs
+        """That of the op id's lease."""
+        self._running, self._refs = running, refs
         self._may_wait = not is_failover
-        self._epoch = 0
-        self._interrupt = asyncio.timeout(None)
-        self._contest: asyncio.Task[None] | None = None
-        self._taking: asyncio.Task[Lease | None] | None = None
+        self._cancellations = task.cancelling()
 
-    async def around(self, work: Callable[[], Awaitable[T]]) -> T:
-        """Run `work`, which calls the next two methods. If it has to give way, run it again after the other."""
-        while True:
-            try:
-                async with self._interrupt:
-                    return await work()
-            except TimeoutError:
-                if not self._interrupt.expired():
-                    raise
-            finally:
-                if self._contest:
-                    await self._withdraw(self._contest)
-            self._interrupt = asyncio.timeout(None)
-            await self._follow((await self._refs.get(self.key))[0])
-
-    async def before_attempt(self, epoch: int, found: Entry | None) -> bool:
-        """Whether to go on. If not, time has passed, and the op id must be read again. `found` is under `key`."""
-        self._epoch = epoch
-        if found and not self._contest:
+    def before_attempt(self, epoch: int, found: Entry | None) -> bool:
+        """Whether to go on. If not, `follow`, and read the op id again. `found` is under `key`."""
+        if found and not self.contest:
             if self._may_wait:
-                await self._follow(found)
                 return False
-            self.contest()
+            self.contest = spawn(self._contend())
+        if not self._lease:
+            earlier, self._epoch = self._epoch, epoch
+            if self not in self._running.quick:
+                self._running.watch(self)
+            elif epoch > earlier:  # So the closing of epochs cannot starve it.
+                self.take_leases()
         return True
 
-    def contest(self) -> None:
-        """The work has become slow. Beside it, take the lease, or find that another has."""
-        self._contest = self._contest or spawn(self._contend())
+    def take_leases(self) -> None:
+        """Beside the work, keep its epoch open, and take the op id's lease or find that another has."""
+        del self._running.quick[self]
+        self.contest = self.contest or spawn(self._contend())
+        self._lease = Lease(self._refs, self.lease_key)
+        self._lease.hold(self._epoch)
+
+    def was_only_interrupted(self) -> bool:
+        """Whether nothing but its contest has cancelled the task."""
+        return self._is_interrupted and self.task.cancelling() <= self._cancellations + 1
+
+    async def withdraw(self, contest: asyncio.Task[None]) -> None:
+        abandon([contest])
+        if self._is_interrupted:
+            self.task.uncancel()
+        own, taking = self._lease, self._taking
+        self.contest = self._lease = self._taking = None
+        self._is_interrupted = False
+        self.lease_key = next(self._running.lease_keys)  # The delete of the old one may be late.
+        try:
+            if own:
+                await own.release()
+        finally:
+            if taking:
+                await asyncio.wait([spawn(_release(taking))], timeout=lease.SLOW_SECONDS)
+
+    async def follow_other(self) -> None:
+        await self.follow((await self._refs.get(self.key))[0])
+
+    async def follow(self, found: Entry | None) -> None:
+        """A retry becomes slow while it waits here. Its contest then decides, since the lease may become its own."""
+        self._may_wait = False
+        with suppress(Unavailable):  # The wait only saves work.
+            while found and not self.contest and not await self._is_settled():
+                if (after := await self._next(found)) == found:
+                    return
+                found = after
 
     async def _contend(self) -> None:
         if await self._take_or_give_way():
             while not await self._is_settled():
                 await asyncio.sleep(lease.SLOW_SECONDS)
-            await asyncio.sleep(
-                lease.SLOW_SECONDS
-            )  # If the outcome is the work's own, it is about to return.
-        self._interrupt.reschedule(0)
+            # If the outcome is the work's own, it is about to return.
+            await asyncio.sleep(lease.SLOW_SECONDS)
+        self._is_interrupted = self.task.cancel()
 
     async def _is_settled(self) -> bool:
         with suppress(Unavailable):
-            return (await self._refs.get(self._record_key))[0] is not None
+            return (await self._refs.get(records.OP + self.op_id))[0] is not None
         return False
 
     async def _take_or_give_way(self) -> bool:
@@ -124,24 +189,9 @@ class OpLease:
         held.hold(self._epoch)  # Even in doubt, so that the key is deleted in the end.
         return held
 
-    async def _follow(self, found: Entry | None) -> None:
-        """A retry becomes slow while it waits here. Its contest then decides, since the lease may become its own."""
-        self._may_wait = False
-        with suppress(Unavailable):  # The wait only saves work.
-            while found and not self._contest and not await self._is_settled():
-                if (after := await self._next(found)) == found:
-                    return
-                found = after
-
     async def _next(self, found: Entry) -> Entry | None:
         """The lease once it is renewed or given up, or as it was if its holder stays silent."""
         return await lease.watch(self._refs, self.key, found, lease.SILENCE_SECONDS, _WATCH_SECONDS)
-
-    async def _withdraw(self, contest: asyncio.Task[None]) -> None:
-        abandon([contest])
-        taking, self._contest, self._taking = self._taking, None, None
-        if taking:
-            await asyncio.wait([spawn(_release(taking))], timeout=lease.SLOW_SECONDS)
 
 
 async def _release(taking: asyncio.Task[Lease | None]) -> None:

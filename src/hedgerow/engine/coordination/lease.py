@@ -22,17 +22,12 @@ class Lease:
     """A key that is rewritten until the `async with` block ends. Quick work never writes it."""
 
     def __init__(
-        self,
-        refs: Refs,
-        key: str | None = None,
-        guards: Callable[[], Mapping[str, int]] = dict,
-        on_renewal: Callable[[], None] = lambda: None,
+        self, refs: Refs, key: str | None = None, guards: Callable[[], Mapping[str, int]] = dict
     ) -> None:
         """A `key` that passes from one holder to the next needs `guards` that fail once it has."""
         self._refs = refs
         self.key = key or records.LEASE + os.urandom(8).hex()
         self._guards = guards
-        self._on_renewal = on_renewal
         self._epoch: int | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._writing: asyncio.Task[None] | None = None
@@ -71,7 +66,6 @@ class Lease:
 
     def _renew(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(SLOW_SECONDS, self._renew)
-        self._on_renewal()
         if self._writing is None or self._writing.done():
             self._writing = spawn(self._write(records.encode(self._epoch)))
 

@@ -48,15 +48,19 @@ async def read(get: Get, store: Store, segment: Segment) -> Claims:
 
 async def _in_one_read(get: Get, segment: Segment) -> Get:
     """A second read would cost more than the rest of a small object, unless that is damaged."""
-
-    async def cut(name: str, span: Span | None = None) -> Bytes:
-        return whole[span.offset : span.offset + span.length] if span else whole
-
     if segment.likely_bytes <= _SMALL_BYTES:
         with suppress(Unavailable):
-            whole = await get(segment.object)
-            return cut
+            return within(await get(segment.object))
     return get
+
+
+def within(whole: Bytes) -> Get:
+    """For one object that has been read whole."""
+
+    async def cut(name: str, span: Span | None = None) -> Bytes:
+        return memoryview(whole)[span.offset : span.offset + span.length] if span else whole
+
+    return cut
 
 
 async def read_packed(get: Get, store: Store, segment: Segment, slots: range) -> Bytes:

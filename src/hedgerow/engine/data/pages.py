@@ -5,6 +5,7 @@ The latter are kept if they are worth their memory.
 
 import time
 from collections.abc import Callable, Iterable, Sequence
+from itertools import pairwise
 from typing import TypeAlias
 
 import msgspec
@@ -69,7 +70,15 @@ class Pages:
         self._objects = objects
         self.cache: Cache[bytes] = Cache(cache_bytes)
         """By object and offset."""
+        self.ahead: Cache[Bytes] = Cache(cache_bytes // 8)
+        """The same, for pages that are likely to be read once, and soon."""
         self._earned_bytes = 0.0
+
+    def keep_ahead(self, segment: Segment, header: Header, whole: Bytes) -> None:
+        data = memoryview(whole)
+        for column in header.columns.values():
+            for start, stop in pairwise(column.offsets):
+                self.ahead.put((segment.object, start), data[start:stop], stop - start + _ENTRY_BYTES)
 
     def loader(
         self, visits: list[Visit], headers: list[Header], types: dict[str, bytes], most_bytes: int
@@ -122,7 +131,7 @@ class Fetch:
 
     def __init__(self, pages: Pages) -> None:
         self._pages = pages
-        self._cached = pages.cache.get
+        self._cached, self._ahead = pages.cache.get, pages.ahead.get
         self._lacking: list[_Read] = []
 
     def want(self, visit: Visit, column: Column, into: list[Page]) -> None:
@@ -130,7 +139,8 @@ class Fetch:
         bounds, offsets, base = column.starts, column.offsets, visit.base
         for n in _pages.holding(bounds, visit.starts, visit.stops):
             start, stop = base + bounds[n], base + bounds[n + 1]
-            if (data := self._cached((visit.segment.object, offsets[n]))) is not None:
+            key = visit.segment.object, offsets[n]
+            if (data := self._cached(key) or self._ahead(key)) is not None:
                 into.append((start, stop, data))
                 continue
             if not self._lacking or self._lacking[-1][0] is not visit:

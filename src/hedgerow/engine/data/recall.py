@@ -6,7 +6,8 @@ which the operation's transaction checks: see `operations.operation`.
 
 import time
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE
@@ -17,13 +18,17 @@ RECALL_SECONDS = 2.0
 """In a cluster. A wrong guess costs a write its segment, and is likelier the older it is."""
 LANDINGS = LAST_REMOVAL, LAST_RIVAL_WRITE
 _REMEMBERED = 4096
+_ABSENT = Entry(b"", 0)
 
 
-class Guess(NamedTuple):
+class Guess(msgspec.Struct, frozen=True):
     fence: Fence
     archived: int
     """As in that fence's `Epoch`."""
     entries: dict[str, Entry | None]
+    names: Sequence[str]
+    """Those of the entries that are guessed. Any others were read for this operation, under `reign`."""
+    reign: int = 0
 
 
 class Recall:
@@ -37,6 +42,11 @@ class Recall:
         """Each with the time at which this process wrote it, if it did and the branch has no other writer."""
         self._op_ids: Cache[bool] = Cache(_REMEMBERED)
 
+    @property
+    def archived(self) -> int:
+        """As in the newest `Epoch` that it has read."""
+        return self._epoch[1] if self._epoch else 0
+
     def saw_epoch(self, fence: Fence, archived: int) -> None:
         if not self._epoch or fence >= self._epoch[0]:
             self._epoch = fence, archived, time.monotonic()
@@ -49,7 +59,9 @@ class Recall:
                 self._refs.put(name, (entry, None), 1)
 
     def saw_landings(self, entries: Mapping[str, Entry | None]) -> None:
-        self.landings |= {key: it or Entry(b"", 0) for key, it in entries.items() if key in LANDINGS}
+        for key in LANDINGS:
+            if key in entries:
+                self.landings[key] = entries[key] or _ABSENT
 
     def wrote(self, name: str, value: bytes | None, revision: int, is_shared: bool = False) -> None:
         if value and self.seconds:
@@ -62,17 +74,23 @@ class Recall:
         if known := self._refs.get(name):
             self._refs.put(name, (known[0], None), 1)
 
-    def guess(self, op_id: str, names: Sequence[str]) -> Guess | None:
-        """The refs, if this process has lately written the first of them and has not met the op id."""
+    def may_guess(self, op_id: str) -> bool:
+        """Only once for an op id. One that comes again is likely to have an outcome."""
         if not self.seconds or self._op_ids.get(op_id):
-            return None
+            return False
         self._op_ids.put(op_id, True, 1)
-        if not self._epoch:
+        return True
+
+    def guess(self, names: Sequence[str]) -> Guess | None:
+        """The refs, if this process has lately written the first of them."""
+        if not (self._epoch and names and (first := self._refs.get(names[0])) and first[1] is not None):
             return None
-        known = [found for name in names if (found := self._refs.get(name))]
         fence, archived, read_at = self._epoch
-        if not known or len(known) < len(names) or (written_at := known[0][1]) is None:
+        if time.monotonic() - min(read_at, first[1]) > self.seconds:
             return None
-        if time.monotonic() - min(read_at, written_at) > self.seconds:
-            return None
-        return Guess(fence, archived, {name: entry for name, (entry, _) in zip(names, known, strict=True)})
+        entries: dict[str, Entry | None] = {names[0]: first[0]}
+        for name in names[1:]:
+            if not (known := self._refs.get(name)):
+                return None
+            entries[name] = known[0]
+        return Guess(fence, archived, entries, names)

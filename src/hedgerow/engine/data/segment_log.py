@@ -151,9 +151,9 @@ class Log:
     async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
         return await claims.read_packed(self._get_together, await self._secrets(), segment, slots)
 
-    async def all_claims(self, segment: Segment) -> Claims:
-        """In the order of their positions."""
-        return await claims.read(self._get, await self._secrets(), segment)
+    async def all_claims(self, segment: Segment, whole: Bytes | None = None) -> Claims:
+        """In the order of their positions. The caller may have read its `whole` object."""
+        return await claims.read(claims.within(whole) if whole else self._get, await self._secrets(), segment)
 
     async def is_lost(self, segment: Segment) -> bool:
         """Whether all who might hold its object have answered, and none has an intact copy."""

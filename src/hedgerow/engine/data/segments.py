@@ -23,7 +23,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Ma
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.gathering import get_many
-from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.storage.objects import Bytes, Local, Objects
 from hedgerow.storage.rereading import reread
 from hedgerow.util import room
 from hedgerow.util.pace import pace
@@ -64,6 +64,9 @@ class Segments:
         self._pages = Pages(objects, cache_bytes * 5 // 8)
         self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 8)
         """What reads took from many small segments, by the addresses and the columns."""
+        self._claims_ahead: Cache[Claims] = Cache(cache_bytes // 64)
+        self._first_numbers: dict[int, int] = {}
+        """For a format, the lowest number that is known to be of it or a later one."""
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool, bool], int] = {}
         self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32, cache_bytes // 12)
@@ -146,7 +149,27 @@ class Segments:
         return segment.keys or (await self.header(segment)).columns.keys()
 
     async def claims(self, segment: Segment) -> Claims:
-        return await self._log.all_claims(segment)
+        return self._claims_ahead.get(segment.object) or await self._log.all_claims(segment)
+
+    def is_local(self, segment: Segment) -> bool:
+        return isinstance(self._objects, Local) and self._objects.place(segment.object) is not None
+
+    async def read_ahead(self, segment: Segment, with_claims: bool) -> None:
+        """Fetch a small segment whole, so that its header, pages and claims need no trip each for a while."""
+        whole, start = await self._objects.get(segment.object), segment.header_offset
+        header = self._keep_header(segment, memoryview(whole)[start : start + segment.header_length])
+        self._pages.keep_ahead(segment, header, whole)
+        if with_claims:
+            claims = await self._log.all_claims(segment, whole)
+            self._claims_ahead.put(segment.object, claims, 2 * claims.keys.nbytes + _KEY_BYTES)
+
+    async def is_since(self, version: int, number: int) -> bool:
+        """Whether a segment is of this format or a later one. Formats only rise along the log."""
+        if number < self._first_numbers.get(version, sys.maxsize):
+            if (await self.header((await self.entries([number]))[number])).version < version:
+                return False
+            self._first_numbers[version] = number
+        return True
 
     async def take(self, addresses: I64, types: Types) -> dict[str, pa.Array]:
         """These columns at each address, as these types. Address 0, and a column that a segment lacks, give null."""

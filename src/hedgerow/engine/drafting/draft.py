@@ -25,18 +25,19 @@ from hedgerow import values
 from hedgerow.api.access import NO_PRODUCER, Effect
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.api.outcomes import Commit
+from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind, Types
-from hedgerow.engine.drafting import column_types
+from hedgerow.engine.drafting import column_types, staging
 from hedgerow.engine.drafting.conflicts import Conflicts, type_conflict
 from hedgerow.engine.drafting.landing_order import MOST_DATES, LandingOrder, idle_claims
 from hedgerow.engine.drafting.preparing import prepare
+from hedgerow.engine.drafting.staging import Staged
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
-from hedgerow.format import segment as segments
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.derivations import Derivation
@@ -46,7 +47,7 @@ from hedgerow.format.pack import Pointer
 from hedgerow.format.records import DATE_PRODUCER
 from hedgerow.format.segment import Segment, decode_type, encode_type
 from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
-from hedgerow.util.tasks import map_limited, offload
+from hedgerow.util.tasks import map_limited
 
 _MOST_REPLAYED_SEGMENTS = 128
 """A plan that names more is not kept in its commit."""
@@ -55,14 +56,6 @@ MOST_QUEUED_SEGMENTS = 4096
 _SEGMENTS_A_STEP = 256
 ROW = ""
 """In the place of a key's column, the row."""
-
-
-class Staged(NamedTuple):
-    """A segment that the operation has put in the log. It is garbage unless it is kept."""
-
-    number: int
-    segment: Segment
-    rivals: I64
 
 
 class Source(NamedTuple):
@@ -261,39 +254,18 @@ class Draft:
         claims: Claims,
         is_removal: bool = False,
     ) -> Staged:
-        """Store a segment, give it its place in the log, and find its rivals."""
-        size_bytes = sum(column.get_total_buffer_size() for column in columns.values())
-        args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
-        made_at = (await self.engine.now()).timestamp()
-        segment, data, packed = await offload(
-            size_bytes, segments.encode, *args, self.engine.objects, made_at, self.derivation
-        )
-        self.engine.index.announce(segment, packed)
-        await self.engine.objects.put(segment.object, data)
-        revision = await self.order.revision()
-        if (number := await self.engine.committer.append(segment, self.fence)) is None:
-            raise Stale
-        self.order.noted[number] = revision
-        self.engine.log.remember(number, segment)
-        if not (segment.claims_ids or is_removal):
-            self._stored[number] = {
+        about = self.attempt, self.fence, self.order, self.target.manifest.last
+        staged = await staging.stage(*about, producer, keys, columns, claims, is_removal, self.derivation)
+        return self.adopt(staged, columns)
+
+    def adopt(self, staged: Staged, columns: Mapping[str, pa.Array]) -> Staged:
+        """Note a segment of these columns that was staged under this draft's `order`."""
+        segment = staged.segment
+        if not (segment.claims_ids or segment.is_removal):
+            self._stored[staged.number] = {
                 key: columns[key].type for key in segment.keys if columns[key].null_count < segment.size
             }
-        upto = max(number - 1, self.target.manifest.last)
-        met = await self.engine.index.overlapping(number, segment, claims, upto)
-        return Staged(number, segment, await self.rivals(number, segment, np.array(met, np.int64)))
-
-    async def rivals(self, number: int, segment: Segment, met: I64) -> I64:
-        """Those of the segments that a probe for this one's claims met which have one of its keys."""
-        met = met.compress(met != number)
-        if segment.claims_ids or not len(met):
-            return met
-        keys = set(segment.keys)
-        others = (await self.engine.log.get(met.tolist())).items()
-        found = [
-            n for n, other in others if other.producer == segment.producer and not keys.isdisjoint(other.keys)
-        ]
-        return np.array(found, np.int64)
+        return staged
 
     async def keep(self, staged: Staged, overlaid: I64 | None = None, is_contested: bool = False) -> None:
         """Hold all of a segment that this operation wrote."""
@@ -403,7 +375,8 @@ class Draft:
                 self.rests_on_history,
             )
             try:
-                commit = await propose(self.attempt, self.branch, self.fence, plan, source, *about)
+                proposal = await proposal_of(self.attempt, self.branch, self.fence, plan, source, *about)
+                commit = await propose(self.engine, proposal)
             except Stale:
                 if not await self.order.is_overtaken(self.written):
                     raise
@@ -435,8 +408,7 @@ class Draft:
                     change.masks[number] = masks.encode(masks.cuts_of(held))
             state = max(edit.flags for edit in edits) | SEEN * (number in self._seen)
             if count:
-                state |= LIVE | MASKED * (count < segment.size) | count * (segment.producer is None)
-                state |= check_of(segment.object) << CHECK_SHIFT
+                state |= holding(segment, count)
             change.states[number] = state
             if len(change.states) % _SEGMENTS_A_STEP == 0:
                 await asyncio.sleep(0)
@@ -544,11 +516,17 @@ class Draft:
             change.retyped[column] = count
 
 
+def holding(segment: Segment, count: int) -> int:
+    """The part of a state which says that so many of a segment's positions are held."""
+    rows = count if segment.producer is None else 0
+    return LIVE | MASKED * (count < segment.size) | rows | check_of(segment.object) << CHECK_SHIFT
+
+
 def _producer_of(column: str) -> str:
     return producer_and_key(column)[0] if is_key_column(column) else NO_PRODUCER
 
 
-async def propose(
+async def proposal_of(
     attempt: Attempt,
     branch: str,
     fence: Fence,
@@ -562,14 +540,14 @@ async def propose(
     touches: tuple[str, ...] = (),
     restores_bases: bool = False,
     rests_on_history: bool = False,
-) -> Commit:
-    """Hand a plan, which the caller's permit allows, to the branch's queue."""
+) -> Proposal:
+    """That of a plan which the caller's permit allows."""
     intent = attempt.intent
     ref, revision = attempt.branch(branch)
     time = clock = await attempt.engine.now()
     if source:
         time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
-    proposal = Proposal(
+    return Proposal(
         name=branch,
         ref=ref,
         revision=revision,
@@ -598,8 +576,12 @@ async def propose(
         guesses={**guards, **await attempt.confirmation(None if attempt.may_plan_on(branch) else branch)},
         touches=touches,
     )
-    if source:
-        attempt.engine.recall.share(branch)
-    if (commit := await attempt.engine.committer.land(proposal)) is None:
+
+
+async def propose(engine: Engine, proposal: Proposal) -> Commit:
+    """Hand it to the branch's queue."""
+    if proposal.source:
+        engine.recall.share(proposal.name)
+    if (commit := await engine.committer.land(proposal)) is None:
         raise Stale
     return commit

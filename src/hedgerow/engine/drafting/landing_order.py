@@ -36,8 +36,8 @@ _UNKNOWN = -1
 class LandingOrder:
     """That of one draft, with its parts."""
 
-    def __init__(self, attempt: Attempt) -> None:
-        self.kind: Kind | None = "removal"
+    def __init__(self, attempt: Attempt, kind: Kind | None = "removal") -> None:
+        self.kind = kind
         """A merge without `prefer` makes neither."""
         self.noted: dict[int, int] = {}
         """For each segment that it appended, what `revision` gave before."""

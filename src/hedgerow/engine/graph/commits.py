@@ -12,11 +12,13 @@ from hedgerow.errors import NotFound
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.claims import I64
 from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, NoteNode, Pack, Pointer, StoredCommit
-from hedgerow.storage.objects import NAME_LENGTH, Bytes, is_intact, object_name
+from hedgerow.storage.objects import Bytes, is_intact, object_name
 from hedgerow.util.tasks import Cache
 
 _DECODED_BYTES_PER_BYTE = 8
 _LEAF_POINTERS = 1024
+_VERSIONS = 256
+_VERSION_BYTES = 4096
 
 
 class NewPack(NamedTuple):
@@ -25,12 +27,12 @@ class NewPack(NamedTuple):
 
 
 def describe_all(name: str, commits: list[StoredCommit]) -> list[Commit]:
-    """The commits of a new pack, as they were before it was encoded."""
-
-    def whole(parents: tuple[Pointer, ...]) -> tuple[Pointer, ...]:
-        return tuple(parent if len(parent) > NAME_LENGTH else name + parent for parent in parents)
-
-    return [_describe(pack.pointer(name, at), whole(c.parents), c) for at, c in enumerate(commits)]
+    """The commits of a new pack, each of which is the first parent of the next."""
+    described = [_describe(pack.pointer(name, 0), commits[0].parents, commits[0])]
+    for at in range(1, len(commits)):
+        parents = described[-1].id, *commits[at].parents[1:]
+        described.append(_describe(pack.pointer(name, at), parents, commits[at]))
+    return described
 
 
 def _describe(commit_id: Pointer, parents: tuple[Pointer, ...], c: StoredCommit) -> Commit:
@@ -45,6 +47,7 @@ class Commits:
         self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
         self._leaf_pointers: Cache[Pointer] = Cache(_LEAF_POINTERS)
         """By a tree's root and a leaf's index. It is empty where there is no leaf."""
+        self._versions: Cache[Version] = Cache(min(_VERSIONS, cache_bytes // 16 // _VERSION_BYTES))
         self._masks: Cache[I64] = Cache(cache_bytes // 8)
 
     async def pack(self, name: str) -> Pack:
@@ -54,7 +57,10 @@ class Commits:
         """Make a pack, on which this process can build before it is stored."""
         data = pack.encode(commits, nodes)
         name = object_name(epoch, data)
-        self._keep(name, data)
+        if len(commits) == 1 and not nodes and (plain := pack.of_one(commits[0], data)):
+            self._packs.put(name, plain, plain.size_bytes * _DECODED_BYTES_PER_BYTE)
+        else:
+            self._keep(name, data)
         return NewPack(name, data)
 
     def offer(self, commit_id: Pointer, data: Bytes | None) -> None:
@@ -76,9 +82,10 @@ class Commits:
     async def get(self, commit_id: Pointer) -> StoredCommit:
         name, position = pack.split(commit_id)
         commits = (self._packs.get(name) or await self.pack(name)).commits
-        if position >= len(commits):
-            raise NotFound(f"there is no commit {commit_id}")
-        return commits[position]
+        try:
+            return commits[position]
+        except IndexError:
+            raise NotFound(f"there is no commit {commit_id}") from None
 
     def at_hand(self, commit_id: Pointer) -> StoredCommit | None:
         """The commit, if that takes no read."""
@@ -90,9 +97,12 @@ class Commits:
         return _describe(commit_id, commit.parents, commit)
 
     async def version(self, commit_id: Pointer) -> Version:
-        manifest = (await self.get(commit_id)).manifest
-        base = await self._base(manifest.base)
-        return Version(self, manifest, base, await self._base(base.shared))
+        if (version := self._versions.get(commit_id)) is None:
+            manifest = (await self.get(commit_id)).manifest
+            base = await self._base(manifest.base)
+            version = Version(self, manifest, base, await self._base(base.shared))
+            self._versions.put(commit_id, version, 1)
+        return version
 
     async def inner(self, pointer: Pointer | None) -> Inner:
         node = await self._node(pointer) if pointer else Inner()
@@ -114,7 +124,7 @@ class Commits:
         if (pointer := self._leaf_pointers.get((root, index))) is None:
             pointer = await tree.leaf_pointer(self, root, index) or ""
             self._leaf_pointers.put((root, index), pointer, 1)
-        return await self.leaf(pointer or None)
+        return self._leaves.get(pointer) or await self.leaf(pointer or None)
 
     async def mask(self, pointer: Pointer) -> I64:
         if (cuts := self._masks.get(pointer)) is None:

@@ -1,8 +1,10 @@
 """`Version`: the content of one commit. It says which positions of which segments are held, and the schema."""
 
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
+from itertools import repeat
+from operator import add
 from typing import NamedTuple
 
 import numpy as np
@@ -43,8 +45,10 @@ class Difference(NamedTuple):
         return found
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class Version:
+    """It never changes."""
+
     nodes: tree.Nodes
     manifest: Manifest
     base: Base
@@ -84,7 +88,9 @@ class Version:
     async def state(self, number: int) -> int:
         if (state := self.manifest.states.get(number)) is not None:
             return state
-        return int((await self.stored_leaf(number >> tree.LEAF_BITS)).states[number & tree.LEAF_MASK])
+        index = number >> tree.LEAF_BITS
+        leaf = self.drafted.get(index) or await self.nodes.find_leaf(self.base.root, index)
+        return leaf.states.item(number & tree.LEAF_MASK)
 
     async def stored_leaf(self, index: int) -> tree.OpenLeaf:
         return self.drafted.get(index) or await self.nodes.find_leaf(self.base.root, index)
@@ -186,6 +192,11 @@ class Version:
             at = np.flatnonzero(found & flags)
             yield at + (index << tree.LEAF_BITS), found[at]
 
+    def has_types(self, columns: Collection[str], types: list[bytes]) -> bool:
+        """Whether these columns have just these types."""
+        stored = map(self.base.types.get, columns, map(self.shared.types.get, columns))
+        return list(map(self.manifest.types.get, columns, stored)) == types
+
     def widened(self, types: dict[str, bytes]) -> tuple[dict[str, bytes], list[str]]:
         """The types that change on taking these in, and the columns whose types clash."""
         changed, clashes = {}, []
@@ -202,18 +213,20 @@ class Version:
         return changed, clashes
 
     async def meets(self, premises: Premises) -> bool:
+        manifest, counts, absent = self.manifest, premises.counts, premises.absent
         return (
-            premises.removals == self.manifest.removals
-            and premises.attaches in (None, self.manifest.attaches)
-            and premises.rows in (None, self.manifest.rows)
-            and all(self.count(column) == count for column, count in premises.counts.items())
+            premises.removals == manifest.removals
+            and premises.attaches in (None, manifest.attaches)
+            and premises.rows in (None, manifest.rows)
+            and (not counts or self._counts_of(counts) == list(counts.values()))
             and await self.listed_states(premises.states) == list(premises.states.values())
-            and not any(state & LIVE for state in await self.listed_states(premises.absent))
+            and not (absent and any(state & LIVE for state in await self.listed_states(absent)))
         )
 
     async def admits(self, plan: Plan) -> bool:
         """Whether the plan is right on this version."""
-        change = plan.change
+        if not (change := plan.change).types:
+            return await self.meets(plan.premises)
         widened, clashes = self.widened(change.types)
         return (
             await self.meets(plan.premises)
@@ -231,9 +244,13 @@ class Version:
 
     async def apply(self, change: Change) -> "Version":
         """The version after a change that it admits."""
-        old = self.manifest
         touched = list({*change.states, *change.seen, *change.shadows})
-        states = dict(zip(touched, await self.listed_states(touched), strict=True))
+        manifest = self.after(change, dict(zip(touched, await self.listed_states(touched), strict=True)))
+        return Version(self.nodes, manifest, self.base, self.shared, drafted=self.drafted)
+
+    def after(self, change: Change, states: dict[int, int]) -> Manifest:
+        """That of `apply`. `states` are those of the segments that the change names, and are changed in place."""
+        old = self.manifest
         rows, last, tail_masks = old.rows, old.last, old.masks
         for number, state in change.states.items():
             before = states[number]
@@ -247,14 +264,15 @@ class Version:
             states[number] |= SEEN
         for number in change.shadows:
             states[number] = shadowed(states[number])
-        counts = {column: self.count(column) + more for column, more in change.counts.items()}
-        freed = self._freed(change, counts)
-        manifest = Manifest(
+        sums = map(add, self._counts_of(change.counts), change.counts.values())
+        counts = dict(zip(change.counts, sums, strict=True))
+        freed = self._freed(change, counts) if change.retyped or not all(counts.values()) else {}
+        return Manifest(
             old.base,
             rows,
             last,
             old.states | states,
-            old.types | self.widened(change.types)[0] | freed,
+            old.types | self.widened(change.types)[0] | freed if change.types or freed else old.types,
             old.counts | counts,
             old.is_counted or change.recounts,
             old.attaches + change.changes_values,
@@ -263,7 +281,6 @@ class Version:
             old.old_notes,
             old.notes | change.notes if old.notes and change.notes else old.notes or change.notes,
         )
-        return Version(self.nodes, manifest, self.base, self.shared, drafted=self.drafted)
 
     def tail_size(self) -> int:
         tail = self.manifest
@@ -302,6 +319,10 @@ class Version:
         if (encoded := self.manifest.types.get(column)) is None:
             encoded = self.base.types.get(column)
         return self.shared.types.get(column) if encoded is None else encoded
+
+    def _counts_of(self, columns: Collection[str]) -> list[int]:
+        stored = map(self.base.counts.get, columns, map(self.shared.counts.get, columns, repeat(0)))
+        return list(map(self.manifest.counts.get, columns, stored))
 
     def _all_types(self) -> dict[str, bytes]:
         return self.shared.types | self.base.types | self.manifest.types

@@ -2,8 +2,9 @@
 
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from itertools import repeat
+from operator import eq
 
 import msgspec
 
@@ -15,7 +16,7 @@ from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.detaches import Detached
-from hedgerow.format.pack import Node, Pointer, SetBack, StoredCommit
+from hedgerow.format.pack import Manifest, Node, Pointer, SetBack, StoredCommit
 from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Refs, reign_guard
@@ -30,6 +31,7 @@ CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
 MOST_LATE_SECONDS = 2.0
 """A proposal that has waited longer is stamped anew, so that its time is near to when it landed."""
+_NO_WAIT = timedelta()
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -82,11 +84,10 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def has_guessed(self) -> bool:
-        return any(key.startswith(records.REF) for key in self.guesses)
+        return any(map(str.startswith, self.guesses, repeat(records.REF)))
 
 
-@dataclass(frozen=True)
-class Batch:
+class Batch(msgspec.Struct, frozen=True):
     moved: Ref
     """The branch after it."""
     pack: NewPack
@@ -130,42 +131,64 @@ async def build(
     By the `id` of each proposal, `came` has the monotonic time at which it came.
     """
     now = time.monotonic()
-    waited = {key: timedelta(seconds=now - at) for key, at in came.items()}
+    waited = {key: timedelta(seconds=now - at) for key, at in came.items() if now - at > MOST_LATE_SECONDS}
     accepted, chain, nodes = await _chain(commits, ref, _agreeing(proposals, revision), waited)
-    if not accepted:
-        return None
-    epoch = max(
-        epoch_of(ref.head),
-        *(max(p.fence.epoch, epoch_of(p.source or p.reverted or ref.head)) for p in accepted),
-    )
+    return _packed(commits, ref, revision, accepted, chain, nodes, now) if accepted else None
+
+
+def of_one(commits: Commits, proposal: Proposal, parent: StoredCommit, manifest: Manifest) -> Batch:
+    """`build`, for a proposal that was just planned on `parent`, and that gives this manifest with a short tail."""
+    ref, now = proposal.ref, time.monotonic()
+    commit = _commit(proposal, ref, ref.head, parent, _forks(ref, parent), manifest, _NO_WAIT)
+    return _packed(commits, ref, proposal.revision, [proposal], [commit], [], now)
+
+
+def _packed(
+    commits: Commits,
+    ref: Ref,
+    revision: int,
+    accepted: list[Proposal],
+    chain: list[StoredCommit],
+    nodes: list[Node],
+    stamped_at: float,
+) -> Batch:
+    epoch, shared = epoch_of(ref.head), ref.shared
+    for p in accepted:
+        epoch = max(epoch, p.fence.epoch, epoch_of(other) if (other := p.source or p.reverted) else 0)
+        shared = shared or bool(p.source) or p.revision != revision
     new = commits.prepare(epoch, chain, nodes)
     described = describe_all(new.name, chain)
-    last = described[-1]
-    shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
+    last, first = described[-1], chain[0]
     moved = msgspec.structs.replace(
         ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
     )
     by_proposal = dict(zip(map(id, accepted), described, strict=True))
-    return Batch(moved, new, accepted, by_proposal, chain[0].depth, {*ref.origins, *chain[0].forks}, now)
+    return Batch(moved, new, accepted, by_proposal, first.depth, {*ref.origins, *first.forks}, stamped_at)
 
 
 async def stage(
     commits: Commits, refs: Refs, batch: Batch, is_first_try: bool
 ) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
-    merges = [(p.merged, depth) for depth, p in enumerate(batch.proposals, batch.first_depth)]
-    are_new = is_first_try and all(proposal.has_guessed for proposal in batch.proposals)
-    guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
-    packed = await commits.packs.stage(batch.pack.name, batch.pack.data)
-    changes: dict[str, bytes | None] = {**merged, **packed}
-    for proposal in batch.proposals:
-        record = OpRecord(proposal.request, batch.commits[id(proposal)], list(proposal.segments))
-        is_free, recorded = records.recording(proposal.op_id, record, proposal.guesses)
+    proposals, guards, changes = batch.proposals, dict[str, int](), dict[str, bytes | None]()
+    if merges := [(p.merged, depth) for depth, p in enumerate(proposals, batch.first_depth) if p.merged]:
+        are_new = is_first_try and all(proposal.has_guessed for proposal in proposals)
+        guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
+        changes |= merged
+    changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)
+    fence, reign = proposals[0].fence, 0
+    for p in proposals:
+        record = OpRecord(p.request, batch.commits[id(p)], list(p.segments))
+        is_free, recorded = records.recording(p.op_id, record, p.guesses)
         guards |= is_free
-        changes |= recorded | dict.fromkeys(proposal.touches, b"")
-    guards |= min(proposal.fence for proposal in batch.proposals).guard()
-    guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
-    changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
+        changes |= recorded
+        if p.touches:
+            changes |= dict.fromkeys(p.touches, b"")
+        fence = min(fence, p.fence)
+        if p.reign:
+            reign = min(reign or p.reign, p.reign)
+    guards |= fence.guard() | reign_guard(reign)
+    changes[records.REF + proposals[0].name] = encode(batch.moved)
     return guards, changes
 
 
@@ -175,21 +198,21 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
     guessed = {own: revision}
     agreeing: list[Proposal] = []
     for p in proposals:
-        if all(guessed.setdefault(key, at) == at for key, at in p.guesses.items()):
+        if all(map(eq, map(guessed.setdefault, p.guesses, p.guesses.values()), p.guesses.values())):
             agreeing.append(p)
             guessed[own] = -1
     return agreeing
 
 
 def _times(
-    p: Proposal, waited: timedelta, ref: Ref, parent: StoredCommit, has_seen_parent: bool
+    p: Proposal, late: timedelta, ref: Ref, parent: StoredCommit, has_seen_parent: bool
 ) -> tuple[datetime, datetime | None]:
-    """The stamp of a proposal's commit, and its `own_time`."""
-    clock = p.clock or p.time
-    if waited.total_seconds() > MOST_LATE_SECONDS:
-        clock += waited
+    """The stamp of a proposal's commit, and its `own_time`. `late` is its wait, if that was too long."""
+    clock = (p.clock or p.time) + late
     after_seal = max(clock, ref.sealed + TICK) if ref.sealed else clock
     stamp = max(p.time, after_seal, parent.time + TICK)
+    if stamp - clock <= CLOCKS_AGREE:
+        return stamp, None
     # What came after its planner read the clock may be later by a right clock too, if the planner was paused.
     seen = max(p.time, p.ref.sealed or p.time, parent.time if has_seen_parent else p.ref.updated)
     latest = clock if seen - clock > CLOCKS_AGREE else max(clock, datetime.fromtimestamp(time.time(), UTC))
@@ -204,9 +227,7 @@ async def _chain(
     """Chain a commit for each proposal that is right on top of those before it."""
     parent_id, parent = ref.head, await commits.get(ref.head)
     version = await commits.version(ref.head)
-    forks = parent.forks
-    if parent.line != ref.line:
-        forks = dict([*forks.items(), (parent.line, parent.depth)][-MAX_FORKS:])
+    forks = _forks(ref, parent)
     accepted: dict[str, Proposal] = {}
     chain: list[StoredCommit] = []
     has_new_root = False
@@ -222,44 +243,8 @@ async def _chain(
                 continue
             version, has_new_root = rebased, True
         accepted[p.op_id] = p
-        version, counts = await version.apply(p.plan.change), p.plan.counts
-        taken = {
-            line: max(parent.taken.get(line, 0), p.merged.get(line, 0))
-            for line in (*parent.taken, *p.merged)
-            if line in forks or line in ref.origins
-        }
-        stamp, own_time = _times(p, waited.get(id(p), timedelta()), ref, parent, parent_id == p.ref.head)
-        parent = StoredCommit(
-            parents=(parent_id, p.source) if p.source else (parent_id,),
-            op_id=p.op_id,
-            author=p.author,
-            message=p.message,
-            time=stamp,
-            added=counts.added,
-            unchanged=counts.unchanged,
-            line=ref.line,
-            depth=parent.depth + 1,
-            forks=forks,
-            segments=list(p.segments),
-            manifest=version.manifest,
-            seals=list(p.segments.values()),
-            plan=Plan(p.plan.change, p.plan.premises, p.replay)
-            if p.replay and parent.line != ref.line
-            else None,
-            removed=counts.removed,
-            suppressed=counts.suppressed,
-            source=p.source_name,
-            token=p.token,
-            packs=[*(prepared.packs if prepared else ()), *p.kept_packs()],
-            taken=taken,
-            clock=clock_after(parent, own_time),
-            detached=p.detached,
-            reverted=p.reverted,
-            after=ref.sealed if own_time or (ref.sealed and ref.sealed > parent.time) else None,
-            own_time=own_time,
-            set_back=set_back_after(parent, stamp, own_time),
-            last_detach=last_detach(parent_id, parent, ref.line),
-        )
+        version = await version.apply(p.plan.change)
+        parent = _commit(p, ref, parent_id, parent, forks, version.manifest, waited.get(id(p), _NO_WAIT))
         parent_id = pack.pointer("", len(chain))
         chain.append(parent)
         if has_new_root:
@@ -268,3 +253,57 @@ async def _chain(
     if has_new_root or (chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL)):
         chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(parent.depth, nodes))
     return list(accepted.values()), chain, nodes
+
+
+def _forks(ref: Ref, head: StoredCommit) -> dict[str, int]:
+    """Those of the branch's next commits."""
+    if head.line == ref.line:
+        return head.forks
+    return dict([*head.forks.items(), (head.line, head.depth)][-MAX_FORKS:])
+
+
+def _commit(
+    p: Proposal,
+    ref: Ref,
+    parent_id: Pointer,
+    parent: StoredCommit,
+    forks: dict[str, int],
+    manifest: Manifest,
+    late: timedelta,
+) -> StoredCommit:
+    counts, prepared = p.plan.counts, p.plan.change.prepared
+    taken = {
+        line: max(parent.taken.get(line, 0), p.merged.get(line, 0))
+        for line in (*parent.taken, *p.merged)
+        if line in forks or line in ref.origins
+    }
+    stamp, own_time = _times(p, late, ref, parent, parent_id == p.ref.head)
+    return StoredCommit(
+        parents=(parent_id, p.source) if p.source else (parent_id,),
+        op_id=p.op_id,
+        author=p.author,
+        message=p.message,
+        time=stamp,
+        added=counts.added,
+        unchanged=counts.unchanged,
+        line=ref.line,
+        depth=parent.depth + 1,
+        forks=forks,
+        segments=list(p.segments),
+        manifest=manifest,
+        seals=list(p.segments.values()),
+        plan=Plan(p.plan.change, p.plan.premises, p.replay) if p.replay and parent.line != ref.line else None,
+        removed=counts.removed,
+        suppressed=counts.suppressed,
+        source=p.source_name,
+        token=p.token,
+        packs=[*(prepared.packs if prepared else ()), *p.kept_packs()],
+        taken=taken,
+        clock=clock_after(parent, own_time),
+        detached=p.detached,
+        reverted=p.reverted,
+        after=ref.sealed if own_time or (ref.sealed and ref.sealed > parent.time) else None,
+        own_time=own_time,
+        set_back=set_back_after(parent, stamp, own_time),
+        last_detach=last_detach(parent_id, parent, ref.line),
+    )

@@ -27,14 +27,22 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind
-from hedgerow.engine.drafting import extensions, keys, moves, revivals, rows, withdrawing
-from hedgerow.engine.drafting.draft import Draft, Source, propose
+from hedgerow.engine.drafting import extensions, keys, moves, revivals, rows, staging, withdrawing
+from hedgerow.engine.drafting.draft import Draft, Source, proposal_of, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
 from hedgerow.engine.links import meetings
-from hedgerow.engine.merging import bulk, hidden_reruns, left_out, old_subsets, renewals, spare_bases
+from hedgerow.engine.merging import (
+    bulk,
+    hidden_reruns,
+    left_out,
+    old_subsets,
+    reading_ahead,
+    renewals,
+    spare_bases,
+)
 from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, revert_screen, reverted, union
-from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.claims import (
@@ -94,6 +102,7 @@ class Merge:
         self._read: Cache[_Read] = Cache(_REMEMBERED_ROWS)
         self._planned: tuple[tuple[Pointer, str, bool], Fence] | None = None
         """The source, the target's line and protection, and the fence with which those were planned."""
+        self._ahead: asyncio.Task[None] | None = None
 
     async def attempt(self, attempt: Attempt) -> Commit:
         ref, _ = attempt.branch(self._into)
@@ -112,7 +121,14 @@ class Merge:
             types = change.types if change.states else {}
             plan = replace(head.plan, change=replace(change, types=types))
             source = Source(self._source, source_id, [(head.line, head.depth)])
-            commit = await propose(attempt, self._into, attempt.fence, plan, source)
+            proposal = await proposal_of(attempt, self._into, attempt.fence, plan, source)
+            if plan.premises.absent:  # The target may well have one of these rivals by now.
+                self._read_ahead(attempt, source_id, head)
+            try:
+                commit = await propose(attempt.engine, proposal)
+            except Stale:
+                self._read_ahead(attempt, source_id, head)
+                raise
             attempt.engine.merged.put((head.line, source_id), attempt.fence, 1)
             return commit
         draft = await self._plan(attempt, source_id)
@@ -125,6 +141,11 @@ class Merge:
         await lookup.refuse_lost(attempt.engine, source_id, attempt.branch(self._into)[0].head)
         plan = await (await self._plan(attempt, source_id)).finish(self._action, source_id)
         return source_id, plan.counts
+
+    def _read_ahead(self, attempt: Attempt, write_id: Pointer, write: StoredCommit) -> None:
+        """Not in a folder, whose reads are no trips."""
+        if attempt.engine.recall.seconds and not self._ahead:
+            self._ahead = reading_ahead.start(attempt.engine, write_id, write)
 
     async def _is_allowed(self, attempt: Attempt, write: StoredCommit, plan: Plan) -> bool:
         """For certain. A kept plan does not say whose values it changes, but its segments tell the simple cases."""
@@ -140,9 +161,10 @@ class Merge:
     async def _plan(self, attempt: Attempt, source_id: Pointer) -> Draft:
         engine, (ref, _) = attempt.engine, attempt.branch(self._into)
         fence = await self._fence(attempt, (source_id, ref.line, ref.protected))
-        draft, source = await asyncio.gather(
-            Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
-        )
+        if not attempt.may_plan_on(self._into):
+            raise Unread
+        source, _ = await map_eagerly(engine.commits.version, [source_id, ref.head], 2)
+        draft = await Draft.begin(attempt, self._into, fence)
         draft.source_id = source_id
         draft.order.kind = None if self._policy == "merge" else "removal"
         ours = union.Side(await engine.commits.get(ref.head), draft.target.notes)
@@ -158,6 +180,7 @@ class Merge:
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
         reverts = await known_reverts.beyond(attempt, draft.target, source, suspects, taken)
         await renewals.note(draft, source, reverts)
+        await reading_ahead.finish(self._ahead)
         await _Planner(draft, source, self._policy, self._parts, self._read).plan(difference)
         if not (draft.conflicts.total or draft.clashes):
             await left_out.count(draft, source_id, source, self._policy, reverts)
@@ -372,7 +395,7 @@ class _Planner:
             held[at] = await keys.join(draft, offer, ours, self._policy)
         if held.any():
             met = lookup.met(matches.take(matches.details & _bits(theirs, held)[matches.queries] != 0))
-            rivals, hides = await draft.rivals(number, segment, met), not sight.after[held].all()
+            rivals, hides = await staging.rivals(engine, number, segment, met), not sight.after[held].all()
             await draft.hold(number, segment, np.flatnonzero(held), rivals, overlaid[:, held], hides)
 
     async def _revisions(

@@ -87,10 +87,6 @@ async def beyond(
     return [each for each in found if each]
 
 
-async def _format_of(engine: Engine, number: int) -> int:
-    return (await engine.segments.header((await engine.segments.entries([number]))[number])).version
-
-
 async def _may_meet(engine: Engine, target: Version, source: Version) -> bool:
     """Of two rivals the later knows the earlier, so one of the two versions has some state for it.
 
@@ -162,7 +158,7 @@ async def _unlisted(engine: Engine, target: Version, source: Version) -> set[str
     for index in await target.leaves_apart(source):
         ours, first = await target.leaf(index), index << tree.LEAF_BITS
         if len(at := np.flatnonzero(ours & (SEEN | LIVE))):
-            if await _format_of(engine, first + int(at[0])) >= _LISTED_SINCE_FORMAT:
+            if await engine.segments.is_since(_LISTED_SINCE_FORMAT, first + int(at[0])):
                 break
             is_new = (ours & (SEEN | LIVE) != 0) & (await source.leaf(index) & SEEN == 0)
             at = np.flatnonzero(is_new & (ours & (CONTESTED | LIVE) != LIVE))

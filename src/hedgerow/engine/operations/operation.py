@@ -3,7 +3,8 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from functools import partial
+from functools import lru_cache, partial
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
@@ -12,8 +13,7 @@ from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.engine import identity
-from hedgerow.engine.coordination.joining import OpLease
-from hedgerow.engine.coordination.lease import Lease
+from hedgerow.engine.coordination.joining import Run
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import LANDINGS, Guess
 from hedgerow.engine.data.segment_log import Fence
@@ -90,8 +90,11 @@ class Attempt(msgspec.Struct, frozen=True):
     """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
     archived: asyncio.Future[bytes | None] | None = None
     """For a guess, the op record in the archive."""
-    allowance: Allowance = msgspec.field(default_factory=Allowance)
-    started: float = msgspec.field(default_factory=lambda: time.monotonic())
+    guessed: Sequence[str] = ()
+    """For a guess, the names whose entries were not read."""
+    allowance: Allowance | None = None
+    started: float = 0
+    """These two are for retries."""
 
     @property
     def is_retry(self) -> bool:
@@ -100,7 +103,7 @@ class Attempt(msgspec.Struct, frozen=True):
     @property
     def reserve_seconds(self) -> float:
         """Ask once the work is done: how long to hold others back, should it prove stale."""
-        return self.allowance.ask(self.earlier, time.monotonic() - self.started)
+        return self.allowance.ask(self.earlier, time.monotonic() - self.started) if self.allowance else 0
 
     @property
     def is_guess(self) -> bool:
@@ -108,18 +111,19 @@ class Attempt(msgspec.Struct, frozen=True):
 
     def may_plan_on(self, name: str) -> bool:
         """Only the first of the guessed refs is likely to be current."""
-        return not self.is_guess or name == next(iter(self.entries))
+        return not self.guessed or name == self.guessed[0]
 
     async def confirmation(self, but: str | None = None) -> dict[str, int]:
         """The guards under which its ticket and any mandate are good, and a guess is as good as a read."""
-        ticket = {self.intent.barred_key: self.intent.ticket}
+        guards = {self.intent.barred_key: self.intent.ticket}
         if mandate := self.engine.errands.mandate:
-            ticket |= mandate.guards
-        if self.archived is None:
-            return ticket
-        if await self.archived is not None:
+            guards |= mandate.guards
+        if self.archived and await self.archived is not None:
             raise Unread
-        return ticket | {records.REF + name: self.ref(name)[1] for name in self.entries if name != but}
+        for name in self.guessed:
+            if name != but:
+                guards[records.REF + name] = entry.revision if (entry := self.entries[name]) else 0
+        return guards
 
     def ref(self, name: str) -> tuple[Ref | None, int]:
         """A ref, and the revision that guards it."""
@@ -127,8 +131,8 @@ class Attempt(msgspec.Struct, frozen=True):
         return ref_in(entry), entry.revision if entry else 0
 
     def branch(self, name: str) -> tuple[Ref, int]:
-        ref, revision = self.ref(name)
-        return directory.require_branch(name, ref), revision
+        entry = self.entries[name]
+        return directory.require_branch(name, ref_in(entry)), entry.revision if entry else 0
 
     async def resolve(self, name: str) -> Pointer:
         ref, _ = self.ref(name)
@@ -141,7 +145,7 @@ class Attempt(msgspec.Struct, frozen=True):
         intent = self.intent
         confirmation = await self.confirmation()
         is_free, record = records.recording(intent.op_id, OpRecord(intent.request, outcome), confirmation)
-        if any(guards.get(guarded, revision) != revision for guarded, revision in confirmation.items()):
+        if {**confirmation, **guards} != {**guards, **confirmation}:
             raise Unread
         guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), **is_free}
         if not (revision := await self.engine.refs.commit(guards, {**changes, **record})):
@@ -152,19 +156,24 @@ class Attempt(msgspec.Struct, frozen=True):
         return outcome
 
 
+Work: TypeAlias = Callable[[Attempt], Awaitable[Outcome]]
+
+
 async def perform(
-    engine: Engine, intent: Intent, names: Sequence[str], work: Callable[[Attempt], Awaitable[Outcome]]
+    engine: Engine, intent: Intent, names: Sequence[str], work: Work, is_fork: bool = False
 ) -> Outcome:
-    """Return the op id's recorded outcome, or else run `work`, which reads the refs `names` and records one."""
+    """Return the op id's recorded outcome, or else run `work`, which reads the refs `names` and records one.
+
+    If it `is_fork`, the first of two names is expected to be free, and is made from the head of the second.
+    """
     limits.check_name("the op id", intent.op_id)
-    for name in () if intent.permit.target == limits.ABSORBED else names:
-        limits.check_ref_name(name)
+    may_name_a_commit = intent.permit.target != limits.ABSORBED and sum(map(_check_name, names)) > 0
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         work = _refuse_message  # A replay may have a longer author.
-    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover, bool(engine.errands.mandate))
-    attempts = partial(_attempts, engine, intent, names, work, op_lease)
-    outcome = await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
-    if not (engine.role or isinstance(outcome, Failure)) and any(map(_may_be_commit_id, names)):
+    run = Run(engine.running, engine.refs, intent.op_id, intent.is_failover, bool(engine.errands.mandate))
+    attempts = partial(_attempts, engine, intent, names, work, run, is_fork and not may_name_a_commit)
+    outcome = await engine.running.alone(run, attempts)
+    if may_name_a_commit and not (engine.role or isinstance(outcome, Failure)):
         await identity.stamp_if_any_unheld(engine.refs, engine.objects, engine.store)
     return outcome
 
@@ -173,91 +182,113 @@ async def _refuse_message(_: Attempt) -> Outcome:
     raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
 
 
-def _may_be_commit_id(name: str) -> bool:
+@lru_cache(1024)
+def _check_name(name: str) -> bool:
+    """Returns whether it may be a commit id."""
+    limits.check_ref_name(name)
     return bool(limits.COMMIT_ID.fullmatch(name) or limits.SHORT_COMMIT_ID.fullmatch(name))
 
 
 async def _attempts(
-    engine: Engine,
-    intent: Intent,
-    names: Sequence[str],
-    work: Callable[[Attempt], Awaitable[Outcome]],
-    op_lease: OpLease,
+    engine: Engine, intent: Intent, names: Sequence[str], work: Work, run: Run, is_fork: bool
 ) -> Outcome:
+    """The first may be on a guess. No refusal, nor any other answer that is not recorded, rests on that."""
     engine.errands.begin(intent.op_id, intent.request)
-    async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
-        earlier, allowance = 0, Allowance()
-        if (guess := engine.recall.guess(intent.op_id, names)) and not intent.is_failover:
-            await op_lease.before_attempt(guess.fence.epoch, None)
-            lease.cover(guess.fence.epoch)
-            try:
-                return await _attempt_on(guess, engine, intent, lease.key, work)
-            except Stale:
-                earlier = 1
-            except Unread:
-                pass
-        while earlier < _MAX_ATTEMPTS:
-            others = [op_lease.key, intent.barred_key, *LANDINGS]
-            others += [] if earlier else [REIGN, *(records.HEAD_PACK + n for n in names)]
-            fence, found, (leased, barred, removal, write, *quick), (stored,) = await directory.read(
-                engine, names, others, [records.OP + intent.op_id]
-            )
-            engine.recall.saw(found)
-            engine.recall.saw_landings(dict(zip(LANDINGS, [removal, write], strict=True)))
-            if stored is not None:
-                record = decode(stored, type=OpRecord)
-                if record.request not in (intent.request, *intent.former_requests):
-                    raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
-                return record.outcome
-            if (ticket := barred.revision if barred else 0) != intent.ticket:
-                raise Barred(ticket)
-            for name, brought in zip(names, quick[1:], strict=False):
-                if quick[0] and (ref := ref_in(found[name])):
-                    engine.commits.offer(ref.head, brought and brought.value)
-            reign = quick[0].revision if quick and quick[0] else 0
-            try:
-                _require_permit(intent, found)
-                if not await op_lease.before_attempt(fence.epoch, leased):
-                    continue
-                lease.cover(fence.epoch)
-                if (entries := await directory.unpark(engine, fence, found)) is not None:
-                    attempt = Attempt(
-                        engine, intent, fence, entries, earlier, lease.key, reign, None, allowance
-                    )
-                    try:
-                        return await work(attempt)
-                    except _FINAL_REFUSALS as refusal:
-                        return await attempt.settle(Failure.of(refusal))
-            except Stale:
-                if allowance.is_spent:
-                    raise TooSlow(allowance.wanted_seconds) from None
-                await engine.errands.before_retry(engine.refs)
-            except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
-                if not reign or await engine.refs.commit(reign_guard(reign), {}):
-                    raise
-            earlier += 1
+    if not engine.recall.may_guess(intent.op_id) or intent.is_failover:
+        return await _attempts_on_reads(engine, intent, names, work, run, 0)
+    if not ((guess := engine.recall.guess(names)) or is_fork):
+        return await _attempts_on_reads(engine, intent, names, work, run, 0)
+    key, upto, earlier = records.OP + intent.op_id, engine.recall.archived, 0
+    archived = engine.lookups.start(engine.read_archive, key, upto)
+    try:
+        if guess := guess or await _guess_fork(engine, *names):
+            if guess.archived > upto:
+                abandon([archived])
+                archived = engine.lookups.start(engine.read_archive, key, guess.archived)
+            run.before_attempt(guess.fence.epoch, None)
+            _require_permit(intent, guess.entries)
+            about = run.lease_key, guess.reign, archived, guess.names
+            return await work(Attempt(engine, intent, guess.fence, guess.entries, 0, *about))
+    except Stale:
+        earlier = 1
+    except Exception as error:
+        if isinstance(error, Unavailable) and not isinstance(error, Absent):
+            raise
+    finally:
+        abandon([archived])
+    return await _attempts_on_reads(engine, intent, names, work, run, earlier)
+
+
+async def _guess_fork(engine: Engine, name: str, source: str) -> Guess | None:
+    """Read the source, and guess that the name is free. All forks of a trunk read the same keys, which travel once.
+
+    A name that is in none of the epoch's tables cannot leave the ref store for one while the fence holds. So a guard
+    finds it, if it is taken.
+    """
+    keys = records.REF + source, records.HEAD_PACK + source, REIGN, *LANDINGS
+    epoch, fence, (entry, pack, reign, *landings), _ = await engine.read_with_epoch(keys, ())
+    try:
+        is_parked = epoch.parked and await engine.tables.get(epoch.parked, records.REF + name)
+    except Unavailable:  # The tables may have been replaced.
+        return None
+    if is_parked or not (ref := ref_in(entry)):
+        return None
+    engine.recall.saw({source: entry})
+    engine.recall.saw_landings(dict(zip(LANDINGS, landings, strict=True)))
+    if reign:
+        engine.commits.offer(ref.head, pack and pack.value)
+    return Guess(fence, epoch.archived, {name: None, source: entry}, (name,), reign.revision if reign else 0)
+
+
+async def _attempts_on_reads(
+    engine: Engine, intent: Intent, names: Sequence[str], work: Work, run: Run, earlier: int
+) -> Outcome:
+    allowance, first = Allowance(), earlier
+    while earlier < _MAX_ATTEMPTS:
+        others = [run.key, intent.barred_key, *LANDINGS]
+        others += [] if earlier > first else [REIGN, *(records.HEAD_PACK + n for n in names)]
+        fence, found, (leased, barred, removal, write, *quick), (stored,) = await directory.read(
+            engine, names, others, [records.OP + intent.op_id]
+        )
+        engine.recall.saw(found)
+        engine.recall.saw_landings(dict(zip(LANDINGS, [removal, write], strict=True)))
+        if stored is not None:
+            record = decode(stored, type=OpRecord)
+            if record.request not in (intent.request, *intent.former_requests):
+                raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
+            return record.outcome
+        if (ticket := barred.revision if barred else 0) != intent.ticket:
+            raise Barred(ticket)
+        for name, brought in zip(names, quick[1:], strict=False):
+            if quick[0] and (ref := ref_in(found[name])):
+                engine.commits.offer(ref.head, brought and brought.value)
+        reign = quick[0].revision if quick and quick[0] else 0
+        try:
+            _require_permit(intent, found)
+            if not run.before_attempt(fence.epoch, leased):
+                await run.follow(leased)
+                continue
+            if (entries := await directory.unpark(engine, fence, found)) is not None:
+                about = run.lease_key, reign, None, (), allowance, time.monotonic()
+                attempt = Attempt(engine, intent, fence, entries, earlier, *about)
+                try:
+                    return await work(attempt)
+                except _FINAL_REFUSALS as refusal:
+                    return await attempt.settle(Failure.of(refusal))
+        except Stale:
+            if allowance.is_spent:
+                raise TooSlow(allowance.wanted_seconds) from None
+            await engine.errands.before_retry(engine.refs)
+        except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
+            if not reign or await engine.refs.commit(reign_guard(reign), {}):
+                raise
+        earlier += 1
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
 
 
-async def _attempt_on(
-    guess: Guess, engine: Engine, intent: Intent, lease: str, work: Callable[[Attempt], Awaitable[Outcome]]
-) -> Outcome:
-    """No refusal, nor any other answer that is not recorded, rests on a guess."""
-    archived = engine.lookups.start(engine.read_archive, records.OP + intent.op_id, guess.archived)
-    try:
-        _require_permit(intent, guess.entries)
-        return await work(Attempt(engine, intent, guess.fence, guess.entries, 0, lease, archived=archived))
-    except Exception as error:
-        if isinstance(error, Stale | Unavailable) and not isinstance(error, Absent):
-            raise
-        raise Unread from None
-    finally:
-        abandon([archived])
-
-
 def _require_permit(intent: Intent, entries: Mapping[str, Entry | None]) -> None:
-    target = ref_in(entries.get(intent.permit.target or ""))
-    intent.permit.require(bool(target and target.protected))
+    if (target := ref_in(entries.get(intent.permit.target or ""))) and target.protected:
+        intent.permit.require(True)
 
 
 async def resolve(engine: Engine, name: str) -> Pointer:

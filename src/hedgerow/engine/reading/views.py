@@ -45,7 +45,7 @@ async def unless_collected(engine: Engine, work: Awaitable[T]) -> T:
     return answer
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class View(Version):
     """Before a segment is first read, it checks that the log's entry is the one that the commit vouches for."""
 

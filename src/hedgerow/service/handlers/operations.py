@@ -59,6 +59,7 @@ async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef
         lambda attempt: naming.create(
             attempt, request.kind, request.name, request.source, request.exist_ok, request.where
         ),
+        is_fork=request.source not in (None, request.name) and not (request.where or request.exist_ok),
     )
 
 

@@ -1,0 +1,46 @@
+# The plain path
+
+**Problem.** A clean cycle of 100 rows ran 49,500 bytecodes in a front, of which the engine's own steps took 20,000: op ids, leases, the draft, the queue of a private branch, commits and trees.
+None of that depends on the rows. [Small tweaks](unreleased/plain-cycles.md) had gained 7%. A prototype with a second path for all four calls had cut a front's Python by 40%, but stated the rules of guards twice.
+
+**The meter.** `experiments/count_bytecodes.py` traces a real front of three nodes. It repeats within 0.5% on a busy machine, where times differ by a third. The engine's share is all under `registry.serve` and the queue, less the intake, the encoding, the put, the index and the calls to the leader.
+
+**The floor** is what any path must do: four hashes of requests and four of barred keys, one pack, four op records and their guards. We estimate 4,500 bytecodes.
+
+## The choice
+
+| option | the engine's bytecodes a cycle | |
+| --- | --- | --- |
+| As it was | 20,000 | |
+| A lane for all four calls | About 4,600, estimated | It needs its own memory of branches, and a second copy of guessing, barring and the rule for deletes. A folder gains nothing. |
+| **A lean general path, and a plain path for the write alone** | **10,000** | Chosen. The lane would save another 0.2 ms of a small cycle. |
+| Each stage as a function over a list | Under 1% fewer, by [an earlier trial](unreleased/requests-as-lists.md#the-shape) | Calls already travel as lists. |
+
+Branch, merge and delete had little to skip. Their cost was wrapping, which every operation pays, so that was made cheap for all. Only the write had machinery that it did not use: a draft for rulings that never come, and a queue with nobody in it.
+
+## Each change's gain
+
+Bytecodes of an import's cycle, in lists of eight, in the functions that each change touches.
+
+| change | before | after |
+| --- | --- | --- |
+| **A fork's first write needs no draft.** Its plan is one state, and the head cannot know its segment, so it reads no leaf. | 4,100 | 1,450 |
+| **It needs no queue,** with its two tasks and three events. It calls the queue's own functions for the commit, the pack and the guards. | 4,800 | 1,050 |
+| One timer watches all operations. Each had a timer, a timeout and a random key. | 3,200 | 2,200 |
+| A fork reads only its source, and guesses that its name and op id are free. So all forks of a round read the same keys, where each had five of its own. | 1,100 | 450 |
+| The caches' order of use is kept in C. Versions and decoded refs are remembered, and a pack of one commit is not decoded again. | Not apart: the other rows include it | |
+| A request's hash needs no loop in Python | 730 | 360 |
+
+The trunk's queue shares the leaner `Version` and `batch`. An attach finds its rows in one native pass.
+
+## What the plain path takes
+
+A fork's first write, of one segment, with columns that the branch has in just those types. It hands over to the general path before it stores anything, or with its segment if that has rivals or the swap fails. That costs one failed swap at most.
+Only a first write lands outside the queue. So it happens once for a line, and can starve nobody who holds a reservation there.
+
+`tests/simulation/test_plain_path.py` runs one script with the path and without. Before any of a write's puts and transactions, it loses the request or its reply, lands a rival, removes a row, closes the epoch, or replays the op id elsewhere. Or it writes to, seals, protects or deletes the branch. After each request, keys, values, revisions and objects must be equal.
+
+## Wrong guesses
+
+- **Sharing one read among the forks of a turn,** through a batcher. Under a beat a read waits for its round, and forks that came meanwhile waited for the next. A branch took 1.8 times as long as a delete, against 1.4 now. Lists already send equal keys once, so each fork now reads for itself.
+- The first differential test failed on nine seeds of twelve, and none was the path's fault. Random latencies reordered the collector's calls, leases took revisions, and the simulator's homes repeat a failed landing.
