@@ -22,7 +22,7 @@ from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.graph.packs import MOVE_SECONDS, Packs
+from hedgerow.engine.graph.packs import MOVE_SECONDS, QUEUE_RIDING_BYTES, Packs
 from hedgerow.engine.incarnation import BoundRefs, Replaced
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.errors import Unavailable
@@ -87,7 +87,7 @@ class QueueHome:
 
     def open(self, refs: BoundRefs, objects: Objects, rounds: Rounds | None = None) -> None:
         packs = Packs(refs, objects)
-        packs.move_seconds = MOVE_SECONDS
+        packs.move_seconds, packs.riding_bytes = MOVE_SECONDS, QUEUE_RIDING_BYTES
         self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
         self._committer.queues.most_flights = _FLIGHTS
         if rounds:

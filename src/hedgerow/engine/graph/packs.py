@@ -16,7 +16,9 @@ from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
 RIDING_BYTES = 8 << 10
-"""A larger pack is an object first. Each fork of a trunk reads its head's pack, which would swamp a leader."""
+"""A larger pack is an object first."""
+QUEUE_RIDING_BYTES = 64 << 10
+"""Each front reads the pack at a busy trunk's head once a beat. As an object, it would cost each a second trip."""
 MOVE_SECONDS = 2.0
 """In a cluster, by when most readers of a pack have come, and enough packs have gathered to share their syncs."""
 _ENOUGH_PACKS = 32
@@ -32,6 +34,7 @@ class Packs:
     def __init__(self, refs: Refs, objects: Objects) -> None:
         self.may_ride = True
         """Not in a folder: each opening is a cold start, and only a pack tells a lost write from a refused one."""
+        self.riding_bytes = RIDING_BYTES
         self.move_seconds: float | None = None
         """If set, the packs that this process lands become objects after such waits. The collector moves any others."""
         self._refs = refs
@@ -52,13 +55,13 @@ class Packs:
     async def stage(self, name: str, data: bytes) -> dict[str, bytes]:
         """The changes that must go with the transaction that publishes a pack."""
         self._newest_epoch = max(self._newest_epoch, epoch_of(name))
-        if self.may_ride and len(data) <= RIDING_BYTES:
+        if self.may_ride and len(data) <= self.riding_bytes:
             return {records.PACK + name: data}
         await self.store(name, data)
         return {}
 
     def landed(self, name: str, data: bytes) -> None:
-        if self.move_seconds is not None and len(data) <= RIDING_BYTES:
+        if self.move_seconds is not None and len(data) <= self.riding_bytes:
             if not self._landed:
                 spawn(self._move_later(self.move_seconds))
             self._landed.append(name)
