@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import statistics
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ import pytest
 from test_cut_links import Network
 from world import SimulatedLoop
 
+from hedgerow.cluster.calls import traffic
 from hedgerow.cluster.journal import JournalRefs, beat, client, lists
 from hedgerow.cluster.journal.consensus.chain import BLANK, Chain
 from hedgerow.cluster.journal.consensus.member import Member, Saved
@@ -88,7 +90,7 @@ def run(tmp_path, monkeypatch):
 
     def run(story):
         with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
-            for module in beat, client, lists:
+            for module in beat, client, lists, traffic:
                 monkeypatch.setattr(module, "monotonic", runner.get_loop().time)
             runner.run(main(story))
 
@@ -134,6 +136,26 @@ def test_a_crowds_messages_follow_the_clock(run, workers):
         beats = 1.2 / beat.MOST_SECONDS
         assert it.leader.batches < beats and max(it.wire.sent.values()) < beats * len(it.fronts)
         assert max(taken) < 2 * beat.MOST_SECONDS
+
+    run(story)
+
+
+@pytest.mark.parametrize(
+    ("workers", "work_seconds", "has_beat"), [(300, 0.3, True), (4, 0.005, False), (20, 2, False)]
+)
+def test_many_requests_that_are_slow_anyway_get_a_beat(run, workers, work_seconds, has_beat):
+    async def story(it):
+        draw, beats = random.Random(0), []
+
+        async def repeat(refs):
+            for _ in range(10):
+                traffic.waits.set(traffic.Waits())
+                await asyncio.sleep(work_seconds * draw.uniform(0, 2))
+                await refs.commit({}, {"key": b""})
+                beats.append(it.leader.beat.pace().seconds)
+
+        await asyncio.gather(*(repeat(it.fronts[at % 4]) for at in range(workers)))
+        assert statistics.median(beats) == beat.MOST_SECONDS * has_beat
 
     run(story)
 

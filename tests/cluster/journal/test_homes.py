@@ -115,6 +115,8 @@ async def test_a_large_cluster_reads_entries_from_a_follower_unless_it_is_behind
     monkeypatch.setattr(rig.peers, "call", noting)
     await eventually(is_from_a_follower)
     assert (await log_entries(refs, 2, 2), answered[-1]) == ([], leader)
+    follower = next(node for node in rig.cluster.nodes if node.name != leader)
+    assert await rig.peers.call(follower, "journal", ENTRIES.name, encode((1, "another"))) == NOT_LEADING
 
 
 def test_merges_land_while_the_home_beside_the_leader_is_paused(tmp_path):

@@ -4,6 +4,7 @@ import os
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import Path
+from time import monotonic
 from typing import NamedTuple
 
 from hedgerow.util.memory_files import OwnTable
@@ -47,6 +48,7 @@ class Waits:
     """The calls that have ended, of the task that set this in `waits` and of the tasks that it started."""
 
     def __init__(self) -> None:
+        self.began = monotonic()
         self._ended: dict[tuple[str, str], tuple[int, float, float, str]] = {}
         self._latest: list[tuple[str, str, str, float]] = []
         """Not summed yet, since few requests are ever logged."""

@@ -1,6 +1,6 @@
 """When a crowd's calls travel. Each batch costs every member a message, a sync and an answer, however small it is.
 
-So a leader rests after each batch if many calls wait for it, or if its callers are too busy to notice.
+So a leader rests after each batch if many calls wait for it, or if their requests are too slow to notice.
 It tells them when the next one leaves, and a front sends all that it has in one round, just in time for that.
 A few callers never wait. Nothing here affects what is committed, only when. See `journal/rounds.md`.
 """
@@ -18,11 +18,14 @@ MOST_SECONDS = 0.03
 _FOLLOWERS = 9
 _SECONDS_A_CALL = 0.00008
 """For each beyond those, times the root of the number of followers."""
-_LAGS = 3.0
-"""A beat may be so many times as long as its callers' loops are late. A call passes several turns of those."""
-_TIMER_SECONDS = 0.001
-"""The resolution of the loop's timers."""
-_LEAST_SECONDS = 2 * _TIMER_SECONDS
+_SHARE_OF_AGE = 0.2
+"""A beat may be this share of the mean age of the requests that commit. With more, it would feed on its own delays."""
+_BUSY_CALLS, _BUSY_SECONDS = 20, 0.1
+"""That is only while transactions come at this rate."""
+OLDEST_SECONDS = 1.0
+"""No request counts as older, or a few long uploads would slow all others."""
+_LEAST_SECONDS = 0.002
+"""A timer is too coarse for a shorter rest."""
 _NEWS_WEIGHT = 0.2
 FOR_THE_BATCH, FOR_ANOTHER_CALL = 0.25, 0.55
 """How much of a beat before the batch a round leaves: if its calls are to be in that, or lead to calls that are."""
@@ -42,13 +45,13 @@ class Beat:
 
     def __init__(self) -> None:
         self._crowd = self._seconds = self._next = 0.0
-        self._calls = self._lag = self._heard_at = 0.0
-        """About how many calls came in the last `MOST_SECONDS`, and the mean lag of their callers."""
+        self._calls = self._age = self._heard_at = 0.0
+        """About how many transactions came in the last `_BUSY_SECONDS`, and the mean age of their requests."""
 
-    def note(self, calls: int, lag_seconds: float) -> None:
+    def note(self, calls: int, age_seconds: float) -> None:
         now = monotonic()
-        self._calls = self._calls * exp((self._heard_at - now) / MOST_SECONDS) + calls
-        self._lag += (min(lag_seconds, MOST_SECONDS) - self._lag) * calls / max(self._calls, calls, 1)
+        self._calls = self._calls * exp((self._heard_at - now) / _BUSY_SECONDS) + calls
+        self._age += (age_seconds - self._age) * calls / max(self._calls, 1)
         self._heard_at = now
 
     def rest_seconds(self, waiting: int, followers: int) -> float:
@@ -57,8 +60,8 @@ class Beat:
         most = MOST_SECONDS * min(sqrt(max(followers / _FOLLOWERS, 1)), 2)
         self._crowd += _NEWS_WEIGHT * (min(waiting, FEW + 2 * most / each) - self._crowd)
         for_crowd = (min(self._crowd, 4 * waiting) - FEW) * each
-        is_busy = self._calls > FEW and monotonic() - self._heard_at < MOST_SECONDS
-        seconds = min(max(for_crowd, _LAGS * self._lag * is_busy), most)
+        is_busy = self._calls > _BUSY_CALLS and monotonic() - self._heard_at < _BUSY_SECONDS
+        seconds = min(max(for_crowd, _SHARE_OF_AGE * self._age * is_busy), most)
         self._seconds = seconds if seconds >= _LEAST_SECONDS else 0
         self._next = monotonic() + self._seconds
         return self._seconds
@@ -71,8 +74,6 @@ class Rounds:
     """A caller's side."""
 
     def __init__(self, early_share: float) -> None:
-        self.lag_seconds = 0.0
-        """How late rounds have been leaving, because this process was busy or kept from running."""
         self._early_share = early_share
         self._seconds, self._due, self._lasts_until = 0.0, 0.0, -inf
         self._waiting: list[Callable[[], object]] = []
@@ -90,10 +91,9 @@ class Rounds:
         """Call `send` in the next round. With no beat, that is the next turn of the loop."""
         if not self._waiting:
             if (now := monotonic()) < self._lasts_until:
-                seconds = (self._due - now) % self._seconds
-                asyncio.get_running_loop().call_later(seconds, self._leave, now + seconds + _TIMER_SECONDS)
+                asyncio.get_running_loop().call_later((self._due - now) % self._seconds, self._leave)
             else:
-                asyncio.get_running_loop().call_soon(self._leave, now)
+                asyncio.get_running_loop().call_soon(self._leave)
         self._waiting.append(send)
 
     async def wait(self) -> None:
@@ -103,8 +103,7 @@ class Rounds:
             self.join(due.set)
             await due.wait()
 
-    def _leave(self, due: float) -> None:
-        self.lag_seconds += _NEWS_WEIGHT * (min(max(monotonic() - due, 0), MOST_SECONDS) - self.lag_seconds)
+    def _leave(self) -> None:
         waiting, self._waiting = self._waiting, []
         for send in waiting:
             send()

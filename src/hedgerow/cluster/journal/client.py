@@ -16,7 +16,8 @@ from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
-from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, Rounds
+from hedgerow.cluster.calls.traffic import waits
+from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, OLDEST_SECONDS, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
 from hedgerow.cluster.journal.lists import Lists
 from hedgerow.cluster.journal.protocol import (
@@ -52,6 +53,7 @@ _WATCH_SECONDS = 0.05
 _TENURE_SECONDS = 0.25
 """A leader that has committed has no successor for this long, unless it says so or its connections end."""
 _HEDGE_SECONDS = 0.1
+_NEWS_WEIGHT = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
 _LARGE_CORES = 16
@@ -85,6 +87,8 @@ class JournalRefs:
         self._doubts = 0
         """Says which follower to ask about the leader next."""
         self.rounds, self.early_rounds = Rounds(FOR_THE_BATCH), Rounds(FOR_ANOTHER_CALL)
+        self._age_seconds = 0.0
+        """How long requests have lately been under way when they commit."""
         self.calls_in_rounds = False
         """Whether calls wait for the leader's beat here. That saves messages where many requests are under way."""
         self._gets = self.lists(GET.name, self._get_all)
@@ -124,11 +128,13 @@ class JournalRefs:
         return list(chain.from_iterable(map(dict.items, pages)))
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        age = min(monotonic() - request.began, OLDEST_SECONDS) if (request := waits.get()) else 0
+        self._age_seconds += _NEWS_WEIGHT * (age - self._age_seconds)
         return await self._commits.add(Raw(encoded := _encode((guards, changes))), len(encoded))
 
     async def _commit_all(self, transactions: list[Raw]) -> list[int | None]:
         """They are sent once only: a second try would report a failed guard if the first had been applied."""
-        return await self.decide(COMMIT, (self.rounds.lag_seconds, transactions), 1)
+        return await self.decide(COMMIT, (self._age_seconds, transactions), 1)
 
     def lists(
         self, name: str, send: Callable[[list[T]], Awaitable[Iterable[U]]], rounds: Rounds | None = None
@@ -184,10 +190,15 @@ class JournalRefs:
         finally:
             self._calls -= 1
 
-    async def call_a_follower(self, method: LeaderMethod[Request, Answer], request: Request) -> Answer:
-        """For facts that never change. The leader is asked if the cluster is small, or the follower slow or behind."""
+    async def call_a_follower(
+        self, method: LeaderMethod[Request, Answer], request: Request, is_newest: bool = False
+    ) -> Answer:
+        """For facts that never change. The leader is asked if the follower is slow or behind.
+
+        Followers hear of a commit a batch later, so in a small cluster the leader is asked first for the newest.
+        """
         followers = [node for node in self._followers() if node != self._leader]
-        if not followers:
+        if not followers or (is_newest and len(self._followers()) == 1):
             return await self.call(method, request)
 
         async def ask() -> Answer:
@@ -240,14 +251,14 @@ class JournalRefs:
         return peers.healthy_first(untried or [leader], "home")[0]
 
     def _nearest_first(self, _: Map) -> list[Node]:
-        """The members to ask in the leader's place. A small cluster has none."""
+        """The members to ask in the leader's place. In a small cluster that is only this node's own."""
         live = self._peers.live
         zone = live.me.zone
         if (
             not self._me
             or sum(self._me.cores for it in live.active() if it.storage and it.zone == zone) < _LARGE_CORES
         ):
-            return []
+            return [node for node in self._members if self._me and node.id == self._me.id]
         return sorted(self._peers.ranked(self._me.name, self._members), key=lambda node: node.zone != zone)
 
     def _begin_call(self) -> None:

@@ -65,9 +65,9 @@ class ClusterCommitter:
         return await self._refs.call_beside_leader(_LAND, (self._local.incarnation, proposal))
 
 
-async def log_entries(refs: JournalRefs, first: int, _: int) -> list[Segment | None]:
+async def log_entries(refs: JournalRefs, first: int, _: int, is_newest: bool = False) -> list[Segment | None]:
     """The `Upstream` of the other processes' logs."""
-    return await refs.call_a_follower(ENTRIES, first)
+    return await refs.call_a_follower(ENTRIES, (first, refs.leader.id if refs.leader else ""), is_newest)
 
 
 class QueueHome:

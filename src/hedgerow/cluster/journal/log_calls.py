@@ -8,5 +8,5 @@ from hedgerow.format.segment import Segment
 
 APPEND = LeaderMethod[tuple[str, list[tuple[Fence, msgspec.Raw]]], Decided]("append")
 """The caller's incarnation, and `Segment`s, which the leader has no need to decode."""
-ENTRIES = LeaderMethod[int, list[Segment | None]]("entries")
-"""Some of the log from this number, as far as it is in the map. A follower answers too, if it has any."""
+ENTRIES = LeaderMethod[tuple[int, str], list[Segment | None]]("entries")
+"""Some of the log from this number, as far as it is in the map. A follower of this leader answers too."""

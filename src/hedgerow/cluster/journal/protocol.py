@@ -100,7 +100,7 @@ SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
 Decided: TypeAlias = tuple[list[int | None], Pace]
 """A verdict for each item of a list."""
 COMMIT = LeaderMethod[tuple[float, list[msgspec.Raw]], Decided]("commit")
-"""The caller's lag, and transactions of guards and changes. They are decided in order, and each by itself."""
+"""The mean age of the caller's requests, and transactions. Those are decided in order, and each by itself."""
 LEADS = LeaderMethod[Lead | None, Lead]("leads")
 VOTING = LeaderMethod[None, Voting]("voting")
 

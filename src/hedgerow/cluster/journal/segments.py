@@ -84,11 +84,14 @@ class SegmentService:
 
     def _entries(self, body: bytes, reply: Reply) -> None:
         """What a voter has seen committed is true of some moment, and entries never change but to be collected."""
-        first = ENTRIES.request_in(body)
+        first, leader = ENTRIES.request_in(body)
+        replica = self._member.replica
+        if not (self._member.is_serving or replica.leader == leader):  # It may be of another history.
+            return reply(NOT_LEADING)
         entries: list[msgspec.Raw] = []
         size_bytes = 0
         stored = self._member.table.scan(log_key(first), log_key(first + 2 * BLOCK), BLOCK)
-        for _, (value, _) in stored if self._member.replica.is_voter else ():
+        for _, (value, _) in stored if replica.is_voter else ():
             part = _PART.decode(value)
             if isinstance(part.entries, str) or (skip := first + len(entries) - part.first) < 0:
                 break

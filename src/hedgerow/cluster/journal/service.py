@@ -106,8 +106,8 @@ class Service:
     def _commit(self, body: bytes, reply: Reply) -> None:
         if not self._member.is_serving:
             return reply(NOT_LEADING)
-        lag_seconds, transactions = _TRANSACTIONS.decode(body)
-        self._runner.beat.note(len(transactions), lag_seconds)
+        age_seconds, transactions = _TRANSACTIONS.decode(body)
+        self._runner.beat.note(len(transactions), age_seconds)
         verdicts = list(starmap(self._member.decide, transactions))
         self._member.tell(partial(answer_list, self._runner, reply), verdicts, len(verdicts))
         self._runner.wake()

@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from typing import cast
@@ -71,6 +72,8 @@ from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
 
 _BUNDLERS = 8
+_NICER = 8
+"""A sixth of the weight, where processors are short."""
 _REFUSING_SECONDS = 1.0
 """A process that has slept gets this long to refuse the requests that it has."""
 _HANDOVER_SECONDS = 1.0
@@ -115,7 +118,7 @@ async def run_index(
     identity = await when_available(partial(open_store, refs, objects))
     watcher.opened(identity)
     catalog = Catalog(BoundRefs(refs, identity.record), objects)
-    log = Log(*catalog, 0, partial(log_entries, refs))
+    log = Log(*catalog, 0, partial(log_entries, refs, is_newest=True))
     server = ShardServer(peers, identity.history.mark.history, identity.store.name, log, catalog)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     if not identity.role:  # The process starts again when the restore ends.
@@ -312,7 +315,16 @@ def _start_again(reason: str) -> None:
     os._exit(1)
 
 
+def _take_priority(role: str) -> None:
+    """Every operation waits for the leader and the queues. Without the right to raise them, the others give way."""
+    with suppress(PermissionError):
+        os.nice(-_NICER)
+    if role not in ("journal", "home"):
+        os.nice(_NICER)
+
+
 def run(cluster_file: str, name: str, role: str) -> None:
+    _take_priority(role)
     log_as_json(name, role)
     count_apart()
     uvloop.run(_main(cluster_file, name, role))
