@@ -4,6 +4,7 @@
     python benchmarks/index_recovery.py watch URL PIN
 
 `local` runs a cluster on this machine, which must be Linux, and grows one store through the sizes.
+The cluster stays in DIR, with its logs, and another run uses it again.
 `watch` is for separate machines. Start it before the power goes, with a pin that `hedgerow bench --load-only` has
 printed and with HEDGEROW_TOKEN. It prints the Unix time at which each kind of call first worked again.
 """
@@ -14,7 +15,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -61,6 +61,11 @@ class Calls:
         rows = pa.concat_tables([self.old, self.old.set_column(self.old.column_names.index("id"), "id", new)])
         assert branch.import_rows(rows).added == len(new)
         assert store.merge(name, into=f"{self.run}/trunk").added == len(new)
+
+    def wait_until_whole(self, nodes):
+        store = self.connect()
+        while store.status()["spare_failures"] < (nodes - 1) // 2:
+            time.sleep(0.5)
 
     def resumed(self):
         """When each kind first succeeds."""
@@ -109,37 +114,35 @@ def main():
 
 
 @main.command("local")
-@click.argument("parent")
+@click.argument("folder", type=Path)
 @click.option("--nodes", default=13)
 @click.option("--rows", "sizes", default=[20_000_000], multiple=True)
 @click.option(
     "--quiet-seconds", default=12, help="Between the load and the fault. With 0, the tail is at its longest."
 )
 @click.option("--check", is_flag=True, help="End with `hedgerow check`.")
-def run_locally(parent, nodes, sizes, quiet_seconds, check):
-    with tempfile.TemporaryDirectory(dir=parent) as name:
-        folder = Path(name)
-        try:
-            command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
-            for rows in sizes:
-                cluster = json.loads((folder / "cluster.json").read_text())
-                store, env = ("--store", cluster["url"]), os.environ | {"HEDGEROW_TOKEN": cluster["token"]}
-                load = "--base", "b", "--rows", rows, "--load-only", "--payload-bytes", 0, "--ids", "ordered"
-                command("bench", *store, *load, env=env)
-                calls = Calls(cluster["url"], cluster["token"], f"bench/base/b-ordered-0-at-{rows}")
-                time.sleep(quiet_seconds)
-                victims = lose_power(folder, cluster["nodes"])
-                with ThreadPoolExecutor(1) as pool:
-                    began, resumed = time.time(), pool.submit(calls.resumed)
-                    command("cluster", "up", folder)
-                    pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
-                print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
-            if check:
-                print(command("check", *store, env=env).decode())
-        finally:
-            command("cluster", "down", folder)
-            for log in sorted(folder.glob("*.log")):
-                print(log.read_text(), file=sys.stderr)
+def run_locally(folder, nodes, sizes, quiet_seconds, check):
+    try:
+        command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
+        for rows in sizes:
+            cluster = json.loads((folder / "cluster.json").read_text())
+            store, env = ("--store", cluster["url"]), os.environ | {"HEDGEROW_TOKEN": cluster["token"]}
+            load = "--base", "b", "--rows", rows, "--load-only", "--payload-bytes", 0, "--ids", "ordered"
+            command("bench", *store, *load, env=env)
+            calls = Calls(cluster["url"], cluster["token"], f"bench/base/b-ordered-0-at-{rows}")
+            time.sleep(quiet_seconds)
+            calls.wait_until_whole(nodes)
+            victims = lose_power(folder, cluster["nodes"])
+            with ThreadPoolExecutor(1) as pool:
+                began, resumed = time.time(), pool.submit(calls.resumed)
+                command("cluster", "up", folder)
+                pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
+            print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
+        if check:
+            calls.wait_until_whole(nodes)
+            print(command("check", *store, env=env).decode())
+    finally:
+        command("cluster", "down", folder)
 
 
 @main.command()

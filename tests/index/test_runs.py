@@ -44,11 +44,16 @@ SOME_SLOTS = ALL, 1, 1 << 31, 0x8421F00D
 
 
 def table_of(first, segments, slots=ALL):
-    """Odd segments claim ids, and even ones values."""
+    """Odd segments claim ids, and even ones values. Only a third are hashed as they come."""
     table = Memtable(first, slots)
     for number, claims in enumerate(segments, first):
-        table.add(claims.tobytes(), number % 2 == 1)
+        append(table, claims, number % 2 == 1, links=number % 3 == 0)
     return table
+
+
+def append(table, claims, exact, links):
+    arrivals = [Arrival(claims.tobytes(), exact)]
+    table.count_in(arrivals, table.insert(arrivals, links))
 
 
 def write(folder, pieces, slots=ALL, **more):
@@ -209,9 +214,16 @@ def test_a_table_answers_while_it_grows():
 
     with ThreadPoolExecutor(2) as pool:
         answers = pool.map(of_the_first_segment, range(20))
-        for claims in segments[1:]:
-            table.add(claims.tobytes())
+        for number, claims in enumerate(segments[1:]):
+            append(table, claims, True, links=number % 7 == 0)
         assert all(each == expected for each in answers)
+
+
+def test_a_segment_is_no_stranger_to_claims_that_were_not_hashed_yet():
+    claims, table = some_claims(np.random.default_rng(0), 50)[:1], Memtable(1)
+    append(table, claims, True, links=False)
+    assert table.unlinked == 1
+    assert table.insert([Arrival(claims.tobytes())]) == [(1, False)] and not table.unlinked
 
 
 def test_a_table_refuses_more_than_it_has_room_for():

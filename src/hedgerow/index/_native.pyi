@@ -19,9 +19,12 @@ def release(table: object, /) -> None:
 
 def free_released() -> None: ...
 def add(
-    table: object, segments_before: int, segments: list[tuple[_Buffer, bool]], /
+    table: object, segments_before: int, segments: list[tuple[_Buffer, bool]], links: bool, /
 ) -> list[tuple[int, bool]]:
     """Takes each one's packed claims, and `exact`. Gives how many were in its slots, and whether none had a match."""
+
+def link(table: object, /) -> None:
+    """Hashes the claims that were added without `links`, as a search would otherwise do first."""
 
 def open_run(
     file: int, first: int, last: int, slots: int, /

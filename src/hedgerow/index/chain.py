@@ -128,6 +128,9 @@ class Sources:
             fetches = [it.fetch for it in self._partial if it.fetch]
             await map_limited(lambda fetch: fetch(asked), fetches)
 
+    def unlinked(self) -> list[Memtable]:
+        return [table for _, table in self._tables if table.unlinked]
+
     def lacking(self) -> dict[int, bool]:
         """The segments that were lost when they came by, and whether each claims ids."""
         return {number: kind for piece in self.pieces for number, kind in piece.lacking.items()}

@@ -42,6 +42,8 @@ _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
 _LOST_RETRY_SECONDS = 5
+_ASKED_SECONDS = 10
+"""A lasting shard that has had no question for this long is a standby, and keeps new claims without hashing them."""
 _SPARE_SECONDS = 30
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
 _OPEN_SECONDS, _FEW_SEGMENTS, _FEW_CLAIMS = 10, 64, 1 << 18
@@ -92,6 +94,7 @@ class Shard(Index):
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
         self._wanted = 0
+        self._asked_until = -math.inf if is_lasting else math.inf
         self._retry_lost_at = 0.0
         self._freed: set[int] = set()
         """The lost segments that have been collected since they came by."""
@@ -123,6 +126,10 @@ class Shard(Index):
     @property
     def position(self) -> int:
         return self._cover.position
+
+    @property
+    def is_standby(self) -> bool:
+        return asyncio.get_running_loop().time() >= self._asked_until
 
     async def matches(self, claims: Claims, upto: int) -> Matches | None:
         return (await self.answer(upto, [], [claims]))[1][0]
@@ -249,6 +256,10 @@ class Shard(Index):
                 self._retry_lost_at = math.inf
                 spawn(self._retry_lost(lacking))
             sources, families = self._cover.sources, self._families
+            if self._is_lasting:
+                self._asked_until = asyncio.get_running_loop().time() + _ASKED_SECONDS
+            for each in sources.unlinked():  # A search would do it too, but perhaps on the loop.
+                await self._workshop.run(each.unlinked, each.link)
             try:
                 await sources.fetch_for(asked)
                 return await look(sources, families)
@@ -345,7 +356,9 @@ class Shard(Index):
         self._filling = filling
         try:
             size = sum(len(each.claims) for each in arrivals) // CLAIM.itemsize
-            filling.count_in(arrivals, await self._workshop.run(size, filling.insert, arrivals))
+            links = not self.is_standby
+            size += filling.unlinked * links
+            filling.count_in(arrivals, await self._workshop.run(size, filling.insert, arrivals, links))
         finally:
             self._filling = None
         if families is not self._families:

@@ -85,6 +85,8 @@ class Memtable:
 
     def __init__(self, first: int, slots: Slots = ALL, room: Room | None = None) -> None:
         self.first, self.last, self.slots, self.size = first, first - 1, slots, 0
+        self.unlinked = 0
+        """About how many of its claims the next probe would have to hash first."""
         self.is_sealed = False
         """Whether it is being saved."""
         self._room = room or Room(FULL_CLAIMS, FULL_SEGMENTS)
@@ -140,9 +142,21 @@ class Memtable:
         arrivals = [Arrival(stored_claims, exact, signature, checkpoint=checkpoint)]
         self.count_in(arrivals, self.insert(arrivals))
 
-    def insert(self, arrivals: Sequence[Arrival]) -> list[tuple[int, bool]]:
-        """Hash the claims of the next segments, in any thread, while others probe. `count_in` must follow."""
-        return _native.add(self.native, self.last + 1 - self.first, [each[:2] for each in arrivals])
+    def insert(self, arrivals: Sequence[Arrival], links: bool = True) -> list[tuple[int, bool]]:
+        """Take the claims of the next segments, in any thread, while others probe. `count_in` must follow.
+
+        Unless it `links` them, they are only appended, which is all that a run needs.
+        """
+        inserted = _native.add(
+            self.native, self.last + 1 - self.first, [each[:2] for each in arrivals], links
+        )
+        self.unlinked = 0 if links else self.unlinked + sum([added for added, _ in inserted])
+        return inserted
+
+    def link(self) -> None:
+        """Do what the next probe would, in any thread."""
+        _native.link(self.native)
+        self.unlinked = 0
 
     def count_in(self, arrivals: Sequence[Arrival], inserted: Sequence[tuple[int, bool]]) -> None:
         for (_, _, signature, name, holder, checkpoint), (added, are_new) in zip(

@@ -149,7 +149,8 @@ int table_reserve(Table *table, size_t claims);
 void table_clear(Table *table, u32 slots, int faults_in);
 const Contents *table_contents(const Table *table);
 u32 table_part_bits(const Table *table);
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new);
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new);
+void table_link(Table *table);
 int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims);
 int table_probe(const Source *source, const Queries *queries, Buffer *found);
 

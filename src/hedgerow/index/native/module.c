@@ -76,7 +76,8 @@ static PyObject *add(PyObject *self, PyObject *args) {
     Table *table;
     PyObject *list, *result = NULL;
     u32 segment;
-    if (!PyArg_ParseTuple(args, "O&IO!", as_table, &table, &segment, &PyList_Type, &list)) return NULL;
+    int links;
+    if (!PyArg_ParseTuple(args, "O&IO!p", as_table, &table, &segment, &PyList_Type, &list, &links)) return NULL;
     Py_ssize_t count = PyList_GET_SIZE(list), parsed = 0, done = 0;
     Arrival *all = PyMem_Calloc(count + 1, sizeof(Arrival));
     if (!all) return PyErr_NoMemory();
@@ -88,7 +89,7 @@ static PyObject *add(PyObject *self, PyObject *args) {
         Py_BEGIN_ALLOW_THREADS
         outcome = table_reserve(table, bytes / sizeof(Stored));
         for (Arrival *it = all; outcome == DONE && done < count; it++, done++)
-            if ((it->added = table_add(table, segment + done, it->exact ? IDS : VALUES, it->stored.buf, it->stored.len, &it->are_new)) < 0) break;
+            if ((it->added = table_add(table, segment + done, it->exact ? IDS : VALUES, it->stored.buf, it->stored.len, links, &it->are_new)) < 0) break;
         Py_END_ALLOW_THREADS
         if (succeeded(outcome, 0)) result = done == count ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "the table is full");
     }
@@ -100,6 +101,15 @@ static PyObject *add(PyObject *self, PyObject *args) {
     while (parsed) PyBuffer_Release(&all[--parsed].stored);
     PyMem_Free(all);
     return result;
+}
+
+static PyObject *link_table(PyObject *self, PyObject *capsule) {
+    Table *table;
+    if (!as_table(capsule, &table)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    table_link(table);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
 }
 
 static PyObject *open_run(PyObject *self, PyObject *args) {
@@ -323,7 +333,7 @@ static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear"
                                 {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS},
                                 {"load", load_run, METH_VARARGS},       {"release", release, METH_O},
                                 {"survey", survey, METH_VARARGS},       {"free_released", free_released, METH_NOARGS},
-                                {NULL}};
+                                {"link", link_table, METH_O},           {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

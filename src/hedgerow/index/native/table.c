@@ -1,11 +1,13 @@
 /* A table: the newest claims, hashed in memory. One thread may add while others probe.
  *
  * Claims never move. They lie in blocks, each of which serves one kind and one part of the key space, so that a run can
- * be written from the table a part at a time, within the processor's cache.
+ * be written from the table a part at a time, within the processor's cache. Claims may be added without being *linked* to
+ * their heads, which costs a cache miss each. A probe first links them, also a part at a time.
  *
  * Blocks lie in *slabs*, which a table takes as it fills. So it gets most of them from the last table, once that is saved.
  */
 #include "index.h"
+#include <pthread.h>
 #include <sys/mman.h>
 
 #define LINK_BITS 25 /* A head is a link to its newest cell, below a small Bloom filter of all its cells. */
@@ -24,12 +26,14 @@ struct Table {
     Contents contents;
     u32 head_bits, part_bits, count, capacity, blocks, slab_count, slot_heads;
     u8 ranks[SLOTS];
-    int is_faulted_in;
+    int has_unlinked, has_links, is_faulted_in;
+    pthread_mutex_t changing;
     size_t bytes;
     u64 *heads[KINDS]; /* A head of values is followed by their coverage: all the bits of their details. */
     Cell *slabs[MOST_SLABS]; /* The first block is unused: link 0 ends a chain. */
     u32 *older_blocks;
     u32 next[KINDS][SLOTS << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
+    u32 linked[KINDS][SLOTS << PART_BITS]; /* While some are unlinked, what `next` was before them. */
 };
 
 static Cell *spare_slabs[MOST_SLABS]; /* Any thread may exchange one. A lock would not survive a fork. */
@@ -96,12 +100,14 @@ static Cell *take_slab(void) {
 /* It must come before so many more claims are added. The first of each part may start a block. */
 int table_reserve(Table *table, size_t claims) {
     int outcome = DONE;
+    pthread_mutex_lock(&table->changing);
     claims = Py_MIN(claims, table->capacity - table->count);
     size_t cells = (table->blocks + 1 + Py_MIN(claims, KINDS << PART_BITS)) * BLOCK_CELLS + claims;
     while (outcome == DONE && (size_t)table->slab_count * SLAB_CELLS < cells) {
         if ((table->slabs[table->slab_count] = take_slab())) table->slab_count++;
         else outcome = FAILED;
     }
+    pthread_mutex_unlock(&table->changing);
     return outcome;
 }
 
@@ -135,11 +141,13 @@ void table_free(Table *table) {
 }
 
 void table_clear(Table *table, u32 slots, int faults_in) {
-    if (table->count || (faults_in && !table->is_faulted_in)) {
+    if (table->has_links || (faults_in && !table->is_faulted_in)) {
         memset(table->heads[0], 0, KINDS * sizeof(u64) << table->head_bits);
         table->is_faulted_in = 1;
     }
     if (table->count) memset(table->next, 0, sizeof table->next);
+    pthread_mutex_init(&table->changing, NULL);
+    table->has_links = table->has_unlinked = 0;
     table->slot_heads = (1 << table->head_bits) / Py_MAX(1, __builtin_popcount(slots));
     for (int slot = 0; slot < SLOTS; slot++) table->ranks[slot] = slots >> slot & 1 ? __builtin_popcount(low_bits(slots, slot)) : 0;
     table->contents = (Contents){slots};
@@ -156,18 +164,51 @@ static int has_match(const Table *table, int kind, u32 link, u64 key, u64 detail
     return 0;
 }
 
-/* Returns how many of the claims are in its slots, or -1 if it is full. */
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new) {
+static inline void link_cell(Cell *cell, int kind, u64 *head, u32 at, u64 filter) {
+    cell->older = *head & LINK_MASK;
+    if (kind == VALUES) __atomic_store_n(head + 1, head[1] | cell->detail, __ATOMIC_RELAXED);
+    __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
+}
+
+/* The caller holds the lock. A part's blocks lie in the order of their age. */
+static void link_rest(Table *table) {
+    if (!table->has_unlinked) return;
+    for (int kind = 0; kind < KINDS; kind++)
+        for (u32 part = 0; part < 1U << table->part_bits; part++) {
+            u32 start = table->linked[kind][part], end = table->next[kind][part];
+            for (u32 block = end ? (end - 1) / BLOCK_CELLS : 0; block && block >= start / BLOCK_CELLS; block = table->older_blocks[block]) {
+                u32 first = Py_MAX(start, block * BLOCK_CELLS), count = Py_MIN(end, (block + 1) * BLOCK_CELLS) - first;
+                Cell *cells = cell_at(table, first), *coming = cell_at(table, table->older_blocks[block] * BLOCK_CELLS);
+                for (size_t i = 0; i < count; i++) {
+                    PREFETCH(i, count, heads_for(table, kind, cells[i].key));
+                    __builtin_prefetch(coming + i);
+                    u64 filter = filter_of(cells[i].key);
+                    link_cell(cells + i, kind, head_of(table, kind, cells[i].key, filter), first + i, filter);
+                }
+            }
+        }
+    table->has_links = 1;
+    __atomic_store_n(&table->has_unlinked, 0, __ATOMIC_RELEASE);
+}
+
+void table_link(Table *table) {
+    if (!__atomic_load_n(&table->has_unlinked, __ATOMIC_ACQUIRE)) return;
+    pthread_mutex_lock(&table->changing);
+    link_rest(table);
+    pthread_mutex_unlock(&table->changing);
+}
+
+static inline Py_ssize_t add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new) {
     const Stored *claims = (const Stored *)stored;
     size_t count = bytes / sizeof(Stored), added = 0;
     if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
-    int is_new = 1;
+    int is_new = links;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
-        PREFETCH_AHEAD(i, count, heads_for(table, kind, turned(claims[i].key)));
+        if (links) PREFETCH_AHEAD(i, count, heads_for(table, kind, turned(claims[i].key)));
         u64 key = turned(claims[i].key);
         if (!(slots >> slot_of(key) & 1)) continue;
-        u64 filter = filter_of(key), *head = head_of(table, kind, key, filter);
+        u64 filter = filter_of(key), *head = links ? head_of(table, kind, key, filter) : NULL;
         if (is_new && !(filter & ~*head) && (kind == IDS || head[1] & claims[i].detail))
             is_new = !has_match(table, kind, *head & LINK_MASK, key, claims[i].detail);
         u32 at = next[key >> part_shift];
@@ -178,9 +219,8 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
         next[key >> part_shift] = at + 1;
         Cell *cell = cell_at(table, at);
         __builtin_prefetch(cell + 4, 1);
-        *cell = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, *head & LINK_MASK};
-        if (kind == VALUES) __atomic_store_n(head + 1, head[1] | claims[i].detail, __ATOMIC_RELAXED);
-        __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
+        *cell = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position};
+        if (links) link_cell(cell, kind, head, at, filter);
         table->contents.counts[kind][slot_of(key)]++;
         positions |= claims[i].position;
         added++;
@@ -188,6 +228,19 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
     if (kind == IDS) table->contents.positions |= positions;
     table->count += added;
     *are_new = is_new;
+    return added;
+}
+
+/* Returns how many of the claims are in its slots, or -1 if it is full. Unless it `links` them, they do not count as new. */
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new) {
+    pthread_mutex_lock(&table->changing);
+    if (links) link_rest(table), table->has_links = 1;
+    else if (!table->has_unlinked) {
+        memcpy(table->linked, table->next, sizeof table->next);
+        __atomic_store_n(&table->has_unlinked, 1, __ATOMIC_RELEASE);
+    }
+    Py_ssize_t added = links ? add(table, segment, kind, stored, bytes, 1, are_new) : add(table, segment, kind, stored, bytes, 0, are_new);
+    pthread_mutex_unlock(&table->changing);
     return added;
 }
 
@@ -213,6 +266,7 @@ int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *clai
 /* A batch's chains are walked in step, so that their cache misses overlap. The table may have grown past the source. */
 int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     const Table *table = source->table;
+    table_link(source->table);
     struct { const Query *query; u32 link; } walks[BATCH];
     for (size_t next = 0, total = queries->end - queries->first; next < total;) {
         size_t count = 0;
