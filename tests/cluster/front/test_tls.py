@@ -16,7 +16,7 @@ import pytest
 import uvloop
 
 from hedgerow.client.http.connection import Connection
-from hedgerow.cluster.calls import listener, transports
+from hedgerow.cluster.calls import ciphers, listener, transports
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.cluster.settings import secrets
@@ -158,3 +158,19 @@ def test_neither_end_of_a_connection_waits_to_fill_a_packet(keys, has_tls):
                     assert end.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
 
     uvloop.run(main())
+
+
+@pytest.mark.skipif(not transports.IS_NATIVE, reason="this Python's OpenSSL cannot be reached")
+@pytest.mark.parametrize("is_chacha_quicker", [False, True])
+def test_a_node_chooses_the_quicker_cipher_and_disables_none(keys, monkeypatch, is_chacha_quicker):
+    assert 0 < ciphers._record_seconds(b"aes-256-gcm") < ciphers._record_seconds(b"no such cipher")
+    monkeypatch.setattr(ciphers, "_is_chacha_quicker", lambda: is_chacha_quicker)
+    tls, up, down = ciphers.with_quicker_cipher(keys.server_context()), ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = keys.client_context().wrap_bio(down, up, server_hostname="localhost")
+    for end in [client, tls.wrap_bio(up, down, server_side=True)] * 2:
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    assert ("CHACHA20" in client.cipher()[0]) == is_chacha_quicker
+    assert {it["name"] for it in tls.get_ciphers()} == {
+        it["name"] for it in keys.server_context().get_ciphers()
+    }

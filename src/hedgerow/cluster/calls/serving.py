@@ -9,6 +9,7 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
 
+from hedgerow.cluster.calls.ciphers import with_quicker_cipher
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.listener import BACKLOG, Acceptor
@@ -177,7 +178,7 @@ async def serve(
     """
     secrets = Secrets(Path(cluster.secrets))
     listener = Listener(secrets.peer_secret + me.id, handlers, hints, prompts, QUESTIONS.get(role, ()))
-    tls = secrets.server_context() if cluster.tls else None
+    tls = with_quicker_cipher(secrets.server_context()) if cluster.tls else None
     at_once = JOURNAL_DIALS_A_TURN if role == "journal" else BACKLOG
     listener.server = Acceptor(lambda: _Caller(listener), me.listen_host(), me.ports[role], tls, at_once)
     return listener
