@@ -55,7 +55,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: tags have replaced its layout for ids. |
 | [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | In part: a node now guides probes through its runs, and seldom merges them. |
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
-| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands |
+| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands for a quiet cluster |
 | [what-a-shard-costs](what-a-shard-costs.md) | Held announcements, and prefetches in bursts. | Stands. Two copies at any size were undone. |
 | [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
 | [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 16 matches a cell, not eight. |
@@ -63,6 +63,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [values-by-address](values-by-address.md) | Values lie on disk by producer and address. It replaces the values of index-layout and guides-to-runs. | Stands |
 | [an-index-that-starts-at-any-age](an-index-that-starts-at-any-age.md) | A run keeps only its newest checkpoints and holders. | Stands |
 | [runs-as-objects](runs-as-objects.md) | The index's runs are stored as objects, and searched before they are copied. | Stands |
+| [the-index-by-rounds](the-index-by-rounds.md) | A busy front sends each share one message a round, and keeps to its first holder. | Stands |
+| [a-share-for-op-ids](a-share-for-op-ids.md) | Archived op ids have a share of the index to themselves. | Stands |
 | [index-shares](index-shares.md) | Three copies of the index, in shares that move. | Stands |
 
 ## The metadata store

@@ -30,7 +30,6 @@ def test_a_write_asks_one_copy_and_nothing_is_fetched(simulate, zones):
 def keep_a_beat(monkeypatch):
     """As if the cluster were busy."""
     monkeypatch.setattr(beat, "_BEAT_SECONDS", 1)
-    monkeypatch.setattr(beat, "_BUSY_RATE", 1)
     monkeypatch.setattr(beat, "_LONGEST_SECONDS", 0.05)
 
 

@@ -16,6 +16,7 @@ from hedgerow.engine.graph.packs import Packs
 from hedgerow.errors import Unavailable
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
+from hedgerow.format.index_runs import ARCHIVE_APART
 from hedgerow.format.records import encode
 from hedgerow.util.tasks import offload
 
@@ -51,7 +52,13 @@ class Archiver:
     """One round's work. It is shown the settled keys, in scans that begin after `revision`."""
 
     def __init__(
-        self, engine: Engine, revision: int, steps: list[Step], held: dict[str, int], restored_at: int
+        self,
+        engine: Engine,
+        revision: int,
+        steps: list[Step],
+        held: dict[str, int],
+        restored_at: int,
+        is_apart: bool,
     ) -> None:
         self._engine = engine
         self._revision = revision
@@ -59,6 +66,8 @@ class Archiver:
         """For each key that was read back, the position of its step."""
         self._restored_at = restored_at
         """The revision of `UNCHANGED`, or 0."""
+        self._is_apart = is_apart
+        """Whether `ARCHIVE_APART` is set."""
         self._waiting: dict[str, bytes] = {}
         self._waiting_bytes = 0
         self._segments: list[int] = []
@@ -75,8 +84,10 @@ class Archiver:
                 for stored in (await engine.segments.entries(step.segments)).values():
                     found = await engine.segments.read(stored, {"key": pa.string()})
                     held.update(dict.fromkeys(found["key"].to_pylist(), position))
-        (unchanged,) = await engine.refs.get(keys.UNCHANGED)
-        return cls(engine, revision, list(archived.steps), held, unchanged.revision if unchanged else 0)
+        unchanged, apart = await engine.refs.get(keys.UNCHANGED, ARCHIVE_APART)
+        return cls(
+            engine, revision, list(archived.steps), held, unchanged.revision if unchanged else 0, bool(apart)
+        )
 
     async def take(self, page: keys.Page) -> None:
         for key, entry in page:
@@ -125,6 +136,7 @@ class Archiver:
         while True:
             args = fence.epoch, "", records.ARCHIVE_PRODUCER, tuple(columns), columns, claims
             stored, data, packed = await offload(self._waiting_bytes, segment.encode, *args)
+            stored = msgspec.structs.replace(stored, is_indexed_apart=self._is_apart)
             engine.index.announce(stored, packed)
             await engine.objects.put(stored.object, data)
             if number := await engine.committer.append(stored, fence):

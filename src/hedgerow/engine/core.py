@@ -33,7 +33,7 @@ from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.claims import claim_ids
+from hedgerow.format.claims import claim_keys
 from hedgerow.format.records import Epoch, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
@@ -156,7 +156,7 @@ class Engine:
             refs,
             objects,
             log,
-            index(identity, log),
+            opened := index(identity, log),
             commits,
             segments,
             committer(LocalCommitter(refs, commits, recall := Recall(), errands := Errands())),
@@ -172,6 +172,7 @@ class Engine:
             verify_refs=verify_refs,
             recall=recall,
             errands=errands,
+            lookups=Lookups(opened.gathering_seconds),
         )
 
     @cached_property
@@ -222,9 +223,8 @@ class Engine:
         return found
 
     async def read_archive(self, keys: list[str], upto: int) -> dict[str, bytes]:
-        matches = await self.index.probe(
-            claim_ids(self.store.archive_secret, pa.array(keys, pa.string())), upto
-        )
+        index = await self.index.of_archive(self.refs, upto)
+        matches = await index.probe(claim_keys(self.store.archive_secret, keys), upto)
         if len(matches.lacking):
             for each in (await self.log.get(matches.lacking.tolist())).values():
                 if each.producer == records.ARCHIVE_PRODUCER:

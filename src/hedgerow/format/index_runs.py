@@ -10,6 +10,8 @@ from hedgerow.format.records import RETIRED
 from hedgerow.storage.objects import Bytes, Span
 
 PREFIX = "root/index/"
+ARCHIVE_APART = "archive-apart"
+"""Empty, and never deleted. The archive's keys have a share of their own, and new segments of them say so."""
 BLOCK_BITS = 15
 PART_BLOCKS = 128
 _CHECK_BYTES = 8
@@ -26,6 +28,8 @@ class StoredRun(msgspec.Struct, frozen=True, array_like=True):
     """Where the end of the file starts, which is read when it is opened."""
     salt: int
     """Drawn for each storing, so that no object is ever listed again after it was retired."""
+    of_archive: bool = False
+    """Whether it has the claims of the archive's segments, and no others."""
 
     @property
     def key(self) -> str:

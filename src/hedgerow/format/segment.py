@@ -79,6 +79,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_links: bool = False
     recordings: bytes | None = None
     """For rows, the hashes of the recordings that their ids name. None if they are many, and before format 6."""
+    is_indexed_apart: bool = False
+    """For archived keys, whether in a cluster only the archive's own share of the index has their claims."""
 
     @property
     def has_apart(self) -> bool:

@@ -10,6 +10,7 @@ from typing import TypeAlias
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes
+from hedgerow.storage.refs import Refs
 
 Matter: TypeAlias = Callable[[I64], Awaitable[Mask]]
 """Says in which of some segments the caller needs to know the matches."""
@@ -73,6 +74,14 @@ class Index(ABC):
 
         If their writer had the index's answer a moment ago, a copy that is costly to ask may go by what it has heard.
         """
+
+    async def of_archive(self, refs: Refs, upto: int) -> "Index":
+        """The index that has the claims of the archive's segments up to this number."""
+        return self
+
+    def gathering_seconds(self) -> float:
+        """For how long a caller with many small probes had best gather them."""
+        return 0
 
     def copies(self) -> Mapping[str, "Index"]:
         """Each copy that may answer a probe, by a name for people."""

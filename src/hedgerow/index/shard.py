@@ -77,17 +77,21 @@ class Shard(Index):
         *,
         checkpointed: bool = True,
         is_lasting: bool = False,
+        is_sparse: bool = False,
         on_rebuild: Callable[[], None] = lambda: None,
         find_runs: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         """Each process that starts must fill a table again, so only a lasting one has large tables.
+
+        A sparse one is for a log in which few segments make claims, and few of those are ever found. Its tables are
+        small and span many segments, and it keeps nothing in memory for a run but what the page cache does.
 
         `find_runs` is awaited before each read of the log, and may `adopt` runs that spare it.
         """
         self._folder = folder
         self._feed = feed
         self._slots = slots
-        self._is_lasting = is_lasting
+        self._is_lasting, self._is_sparse = is_lasting, is_sparse
         self._on_rebuild = on_rebuild
         self._find_runs = find_runs
         self._is_checkpointed = checkpointed
@@ -161,6 +165,8 @@ class Shard(Index):
             lacking = self._lost(sources)
 
             def rivals(met: bytes, claims: Claims) -> list[int]:
+                if not (met or lacking):
+                    return []
                 return families.with_twins({*memoryview(met).cast("q"), *_of_kind(lacking, claims)})
 
             def matches(met: bytes, claims: Claims) -> Matches:
@@ -208,8 +214,9 @@ class Shard(Index):
         parts = {path: each.parts for path, each in self._runs.items()}
         tags = [(path, it.tags, it.id_entries) for path, it in parts.items()]
         tags += [(path, it.spilled_tags, it.value_entries) for path, it in parts.items()]
+        entries = [(path, it.id_entries, it.spilled_tags) for path, it in parts.items()]
         # What every probe needs is read again last, in case the rest has pushed it out.
-        for span in (*tags, *((path, it.id_entries, it.spilled_tags) for path, it in parts.items()), *tags):
+        for span in tags if self._is_sparse else (*tags, *entries, *tags):
             await asyncio.to_thread(read, *span)
 
     def extents(self) -> list[Extent]:
@@ -367,7 +374,7 @@ class Shard(Index):
             families.note(np.array(twins).T)
         if self._is_lasting and self._prepared_after != filling.first and filling.is_nearly_full:
             self._prepared_after = filling.first
-            room = table.room_in(before.size() + filling.room_left().claims)
+            room = self._room_in(before.size() + filling.room_left().claims)
             spawn(asyncio.to_thread(table.prepare, room))
         is_closed = filling.is_full or filling.last == before.limit
         if is_closed or self._cover is not before or filling is not before.open_table:
@@ -424,7 +431,10 @@ class Shard(Index):
         if not self._is_lasting:
             return Memtable(first, slots)
         self._open_until = asyncio.get_running_loop().time() + _OPEN_SECONDS
-        return await asyncio.to_thread(Memtable, first, slots, table.room_in(self._cover.size()))
+        return await asyncio.to_thread(Memtable, first, slots, self._room_in(self._cover.size()))
+
+    def _room_in(self, claims: int) -> table.Room:
+        return table.sparse_room() if self._is_sparse else table.room_in(claims)
 
     def _due_to_save(self) -> Memtable | None:
         still = (each for each in self._cover.closed_tables() if each is not self._filling)
@@ -450,7 +460,7 @@ class Shard(Index):
 
     async def _merge(self) -> None:
         with self._scratch("merge") as scratch:
-            guided = guided_sizes() if self._is_lasting else range(0)
+            guided = guided_sizes() if self._is_lasting and not self._is_sparse else range(0)
             await self._adopt_others()
             while scratch and (merge := self._cover.next_merge(guided)):
                 began = monotonic()
@@ -466,7 +476,7 @@ class Shard(Index):
                     await asyncio.sleep((monotonic() - began) * _REST)
 
     async def _guide(self) -> None:
-        while due := self._guides.assign(self._whole_runs()):
+        while not self._is_sparse and (due := self._guides.assign(self._whole_runs())):
             guide, runs = due
             for each in runs:
                 try:

@@ -1,9 +1,7 @@
 """A table: the claims of the newest segments, hashed in memory until there are enough for a run."""
 
 import weakref
-from collections import deque
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -22,10 +20,10 @@ _LEAST_SCALE, MOST_SCALE = 4, 16
 _MOST_SEGMENTS_SCALE = 8
 _SHARE = 4
 
-_spare: deque[tuple[int, object]] = deque(maxlen=1)
-"""The heads of a table that is gone. Faulting in fresh memory would cost more than filling it."""
-_ready: deque[tuple[int, object]] = deque(maxlen=1)
-"""Memory that has been cleared for the next table."""
+_spare: dict[int, object] = {}
+"""By its `bits`, the heads of a table that is gone. Faulting in fresh memory would cost more than filling it."""
+_ready: dict[int, object] = {}
+"""Likewise, memory that has been cleared for the next table."""
 
 
 class Room(NamedTuple):
@@ -55,10 +53,15 @@ def room_in(claims: int) -> Room:
     return Room(FULL_CLAIMS * scale, FULL_SEGMENTS * min(scale, _MOST_SEGMENTS_SCALE))
 
 
+def sparse_room() -> Room:
+    """For a log with few claims. An address in a table has 16 bits for its segment."""
+    return Room(FULL_CLAIMS // 8, FULL_SEGMENTS * 32)
+
+
 def prepare(room: Room) -> None:
     """Get the next table's memory ready. It takes long, so call it in a thread."""
     _native.clear(native := _memory_for(room), ALL, True)
-    _ready.append((room.bits, native))
+    _ready[room.bits] = native
 
 
 def free_spare() -> None:
@@ -68,16 +71,11 @@ def free_spare() -> None:
 
 def _keep_spare(bits: int, native: object) -> None:
     _native.release(native)
-    _spare.append((bits, native))
+    _spare[bits] = native
 
 
 def _memory_for(room: Room) -> object:
-    for kept in _ready, _spare:
-        with suppress(IndexError):
-            bits, native = kept.pop()
-            if bits == room.bits:
-                return native
-    return _native.new_table(room.bits)
+    return _ready.pop(room.bits, None) or _spare.pop(room.bits, None) or _native.new_table(room.bits)
 
 
 class Memtable:

@@ -177,7 +177,12 @@ class Families:
         self._twins, self._recent = {}, 0
 
     def added_to(self, found: Matches) -> Matches:
-        return found._replace(twins=self.of(np.append(found.numbers(), found.unlisted))) if self else found
+        if not self:
+            return found
+        twins = self.of(
+            np.append(found.numbers(), found.unlisted) if len(found.unlisted) else found.numbers()
+        )
+        return found._replace(twins=twins) if twins.size else found
 
     def with_twins(self, numbers: set[int]) -> list[int]:
         return sorted(numbers.union(*map(self._family, numbers)) if self else numbers)
@@ -191,8 +196,9 @@ class Families:
 
     def of(self, numbers: I64) -> I64:
         """The twins of these segments, as `Matches` has them."""
-        marked = distinct(numbers[self._has_twins[numbers & _MARKS - 1]])
-        if not (found := {holder: family for holder in marked.tolist() if (family := self._family(holder))}):
+        marked = numbers[self._has_twins.take(numbers & _MARKS - 1)]
+        holders = distinct(marked).tolist() if len(marked) else []
+        if not (found := {holder: family for holder in holders if (family := self._family(holder))}):
             return NO_TWINS
         families = list(found.values())
         return np.stack([np.repeat(list(found), list(map(len, families))), np.concatenate(families)])

@@ -3,6 +3,7 @@
 in a front    client -> division -> rounds -> announcing, beat, holders
 in `index`    server -> holding -> answering, hearing, helping, copying, folders
 in `keeper`   storing, which puts runs in the `catalog` for `copying`
+              archive, which makes one more share, for old op ids
 in `home`     home; warden, which changes the map by the rules of `map.shares`
 """
 

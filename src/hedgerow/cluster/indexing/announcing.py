@@ -9,14 +9,22 @@ from collections.abc import Iterable
 from functools import partial
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing.protocol import ANNOUNCE, OVERHEAD_BYTES, Announcement, words_producer
+from hedgerow.cluster.indexing.protocol import (
+    ANNOUNCE,
+    ARCHIVE,
+    OVERHEAD_BYTES,
+    Announcement,
+    holders_of,
+    words_producer,
+)
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import squeeze
+from hedgerow.format.records import ARCHIVE_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import in_slots
-from hedgerow.index.slots import Slots
+from hedgerow.index.slots import ALL, Slots
 from hedgerow.storage.objects import Bytes
 
 _HELD_BEATS, _LONGEST_HOLD_SECONDS = 10, 0.3
@@ -52,7 +60,9 @@ class Announcer:
     def announce(self, segment: Segment, packed: Bytes, beat_seconds: float) -> None:
         producer, is_full = words_producer(segment), False
         for slots, nodes in self._hearers().items():
-            if squeezed := squeeze(producer, in_slots(segment, packed, slots), slots):
+            if segment.producer != ARCHIVE_PRODUCER if slots == ARCHIVE else segment.is_indexed_apart:
+                continue
+            if squeezed := squeeze(producer, in_slots(segment, packed, slots or ALL), slots or ALL):
                 held = self._held.get(slots) or self._held.setdefault(slots, _Held(nodes))
                 held.claims.append((segment.object, squeezed))
                 held.size_bytes += len(squeezed) + OVERHEAD_BYTES
@@ -103,6 +113,6 @@ class Announcer:
 
 def _hearers(live: LiveMap, map: Map) -> dict[Slots, list[Node]]:
     """Those that are still making a share hear of writes too."""
-    shares = *map.index, *map.next_index
-    holders = {it.slots: map.index_holders(it.slots) for it in shares}
+    shares = ARCHIVE, *(it.slots for it in (*map.index, *map.next_index))
+    holders = {slots: holders_of(map, slots) for slots in shares}
     return {slots: [live.node(id) for id in ids] for slots, ids in holders.items() if ids}

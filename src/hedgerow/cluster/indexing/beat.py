@@ -10,8 +10,8 @@ _BEAT_SECONDS = 1.2e-6
 _STAGING_SHARE = 0.25
 """Of the time that writes take to be stored and logged. Under overload that is long, and a longer beat hardly shows."""
 _SHORTEST_SECONDS, _LONGEST_SECONDS = 0.003, 0.1
-_BUSY_RATE, _BUSY_WRITES = 200, 32
-"""A cluster is busy from so many segments a second, or with so many being stored and logged at once."""
+_CROWD = 16
+"""That share counts only while so many writes are at that stage at once. A few callers would just be slowed."""
 _SAMPLE_SECONDS = 0.25
 _STALE_SECONDS = 2
 _HALF_LIFE_SECONDS = 0.5
@@ -44,9 +44,10 @@ class Beat:
             rate = self._rate = max(
                 (number - self._number) / passed, self._rate * 0.5 ** (passed / _HALF_LIFE_SECONDS)
             )
-            seconds = max(rate * self._holders() * _BEAT_SECONDS, self._staging_seconds * _STAGING_SHARE)
-            is_busy = rate >= _BUSY_RATE or rate * self._staging_seconds >= _BUSY_WRITES
-            self._seconds = min(seconds, _LONGEST_SECONDS) if is_busy and seconds >= _SHORTEST_SECONDS else 0
+            seconds = rate * self._holders() * _BEAT_SECONDS
+            if rate * self._staging_seconds >= _CROWD:
+                seconds = max(seconds, self._staging_seconds * _STAGING_SHARE)
+            self._seconds = min(seconds, _LONGEST_SECONDS) if seconds >= _SHORTEST_SECONDS else 0
             self._number, self._noted_at = number, now
         return True
 

@@ -20,10 +20,15 @@ class Catalog(NamedTuple):
     refs: Refs
     objects: Objects
 
+    @property
+    def of_archive(self) -> bool:
+        return False
+
     async def runs(self) -> list[StoredRun]:
         """Those that are still being stored too."""
         found = await keys.suffixes(self.refs, index_runs.PREFIX)
-        return [records.decode(it.value, type=StoredRun) for it in found.values()]
+        runs = [records.decode(it.value, type=StoredRun) for it in found.values()]
+        return [it for it in runs if it.of_archive == self.of_archive]
 
     async def current(self, run: StoredRun) -> StoredRun | None:
         (entry,) = await self.refs.get(run.key)
@@ -39,6 +44,14 @@ class Catalog(NamedTuple):
             run = listed if extent_of(listed).slots & slots else None
             while run and not await self.drop(run):
                 run = await self.current(run)
+
+
+class ArchiveCatalog(Catalog):
+    """The archive's share has runs of its own."""
+
+    @property
+    def of_archive(self) -> bool:
+        return True
 
 
 def extent_of(run: StoredRun) -> Extent:

@@ -6,7 +6,8 @@ import math
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from contextvars import Context
-from typing import TypeVar
+from itertools import cycle
+from typing import Self, TypeVar
 
 import numpy as np
 
@@ -21,9 +22,11 @@ from hedgerow.cluster.indexing.rounds import Rounds
 from hedgerow.cluster.map.record import Map, Share
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches
+from hedgerow.format.index_runs import ARCHIVE_APART
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Bytes
+from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
 
 T = TypeVar("T")
@@ -32,39 +35,43 @@ _MAP_SECONDS = 1
 _LACKING_FRESH_SECONDS = 2
 _LACKING_WAIT_SECONDS = 0.5
 """Long enough for a second holder to be asked."""
+_APART_FRESH_SECONDS = 5
+_LONGEST_GATHERING_SECONDS = 0.05
 _EVERY_SLOT = np.arange(SLOTS, dtype=np.uint64)
 
 
-class ClusterIndex(Index):
-    def __init__(self, peers: Peers, incarnation: str) -> None:
+class _Shares(Index):
+    """Either the map's shares, or the archive's."""
+
+    def __init__(
+        self, peers: Peers, incarnation: str, announcer: Announcer, beat: Beat, of_archive: bool
+    ) -> None:
         self._peers, self._live, self._incarnation = peers, peers.live, incarnation
-        self._holders = Holders(peers)
-        self._announcer = Announcer(peers)
-        self._beat = Beat(lambda: sum(len(it.holders) for it in self._live.map.index))
+        self._holders, self._announcer, self._beat = Holders(peers), announcer, beat
+        self._among = protocol.archive_shares if of_archive else tuple[Share, ...]
         self._now = asyncio.get_running_loop().time
         self._division = self._live.derived(self._follow)
         self._tested: tuple[Share, ...] = ()
         """For one of `copies`, the holders of them all."""
         self._lacking: set[int] = set()
         self._lacking_asked_at = -math.inf
-        self._division()
 
-    def _follow(self, _: Map) -> Division:
-        # An announcement is dropped unless its connection is open.
-        nodes = [node for node in self._live.nodes.values() if node.index]
-        Context().run(spawn, protocol.HELD.each(self._peers, nodes, None))
-        return self._divided(protocol.parts(self._live))
+    def _follow(self, map: Map) -> Division:
+        shares = self._among(map.index)
+        return self._divided(
+            [Part(it.slots, tuple(self._live.node(id) for id in it.holders)) for it in shares]
+        )
 
     def _divided(self, parts: list[Part]) -> Division:
         rounds = Rounds(parts, self._peers, self._incarnation, self._holders, self._announcer, self._beat)
         return Division(self._peers, self._incarnation, parts, rounds)
 
-    def copies(self) -> Mapping[str, Index]:
-        parts, found = self._division().parts, dict[str, Index]()
+    def copies(self) -> Mapping[str, Self]:
+        parts, found = self._division().parts, {}
 
         def add(chosen: list[Part]) -> None:
             alone, division = copy.copy(self), self._divided(chosen)
-            alone._division, alone._tested = lambda: division, self._live.map.index
+            alone._division, alone._tested = lambda: division, self._among(self._live.map.index)
             found[f"the index on {', '.join(sorted({it.holders[0].name for it in chosen}))}"] = alone
 
         # A copy with one silent holder is passed over whole, so the silent ones go together.
@@ -77,8 +84,8 @@ class ClusterIndex(Index):
         """Holders that were not tested may have copied what is wrong. They come last, or they could do so again."""
         await self._ask(Division.rebuild)
         map = await self._live.fresh()
-        tested = {(it.slots, id) for it in self._tested or map.index for id in it.holders}
-        for it in *map.index, *map.next_index:
+        tested = {(it.slots, id) for it in self._tested or self._among(map.index) for id in it.holders}
+        for it in self._among((*map.index, *map.next_index)):
             nodes = [self._live.node(id) for id in it.holders if (it.slots, id) not in tested]
             await protocol.REBUILD.each(self._peers, nodes, protocol.Addressed(self._incarnation, it.slots))
 
@@ -100,11 +107,6 @@ class ClusterIndex(Index):
             self._lacking_asked_at = now
             await asyncio.wait([spawn(refresh())], timeout=_LACKING_WAIT_SECONDS)
         return self._lacking
-
-    def announce(self, segment: Segment, data: Bytes) -> None:
-        self._division()  # After a change of the map, this opens the new holders' connections.
-        self._beat.note_announced(segment.object, now := self._now())
-        self._announcer.announce(segment, data, self._beat.seconds(now))
 
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
         return await self._ask(lambda it: it.met(number, segment, claims, upto))
@@ -129,3 +131,49 @@ class ClusterIndex(Index):
                         await self._live.fresh()
                 if self._division().parts == division.parts:
                     raise
+
+
+class ClusterIndex(_Shares):
+    def __init__(self, peers: Peers, incarnation: str) -> None:
+        alike = (
+            peers,
+            incarnation,
+            Announcer(peers),
+            Beat(lambda: sum(len(it.holders) for it in peers.live.map.index)),
+        )
+        super().__init__(*alike, of_archive=False)
+        self._archive = _Shares(*alike, of_archive=True)
+        self._is_apart = False
+        self._shared = 0, -math.inf
+        """How far the archive was last known to be in the map's shares, and when."""
+        self._division()
+
+    def _follow(self, map: Map) -> Division:
+        # An announcement is dropped unless its connection is open.
+        nodes = [node for node in self._live.nodes.values() if node.index]
+        Context().run(spawn, protocol.HELD.each(self._peers, nodes, None))
+        return super()._follow(map)
+
+    def copies(self) -> Mapping[str, Self]:
+        found = super().copies()
+        for each, archive in zip(found.values(), cycle(self._archive.copies().values())):
+            each._archive = archive
+        return found
+
+    def announce(self, segment: Segment, data: Bytes) -> None:
+        self._division()  # After a change of the map, this opens the new holders' connections.
+        self._beat.note_announced(segment.object, now := self._now())
+        self._announcer.announce(segment, data, self._beat.seconds(now))
+
+    async def of_archive(self, refs: Refs, upto: int) -> Index:
+        """See `archive`."""
+        known, read_at = self._shared
+        if not self._is_apart and (upto > known or self._now() > read_at + _APART_FRESH_SECONDS):
+            if (await refs.get(ARCHIVE_APART))[0]:
+                self._is_apart = True
+            else:
+                self._shared = max(upto, known), self._now()
+        return self._archive if self._is_apart else self
+
+    def gathering_seconds(self) -> float:
+        return min(self._beat.seconds(self._now()), _LONGEST_GATHERING_SECONDS)

@@ -33,12 +33,12 @@ class _Portion(NamedTuple):
 
 class Division:
     def __init__(self, peers: Peers, incarnation: str, parts: list[Part], rounds: Rounds) -> None:
-        if sum(part.slots for part in parts) != ALL:
+        if sum(part.slots or ALL for part in parts) != ALL:
             raise Unavailable("the cluster's map does not place all of the index")
         self._peers, self._incarnation = peers, incarnation
         self.parts = parts
         self._rounds = rounds
-        owners = {slot: at for at, part in enumerate(parts) for slot in members(part.slots)}
+        owners = {slot: at for at, part in enumerate(parts) for slot in members(part.slots or ALL)}
         self._owners = bytes(owners[slot] for slot in range(SLOTS))
         """For each slot, the position of its part."""
 

@@ -1,4 +1,7 @@
-"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots."""
+"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots.
+
+The archive's has no slots in its name.
+"""
 
 import asyncio
 from collections import Counter
@@ -43,7 +46,7 @@ def prepare(me: Node, history: str, slots: Slots) -> Path:
     folder, others = path_of(me, history, slots), _folders(me)
     with suppress(OSError):  # What is not linked is copied.
         folder.mkdir(parents=True)
-        for other in others:
+        for other in [it for it in others if slots_of(it.name)]:
             for path in own_files.files(other, run.NAME) if other.name[:_HALF] == history[:_HALF] else ():
                 if Extent.of(path.name).slots & slots:
                     with suppress(OSError):

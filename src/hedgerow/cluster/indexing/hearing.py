@@ -25,7 +25,7 @@ _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
 _IDLE_GRACE_SECONDS = 1
 """While no question waits. To fetch claims costs many times their bytes, when links are probably full already."""
-_GRACE_SEGMENTS = 2 * BLOCK
+_GRACE_SEGMENTS = 4 * BLOCK
 """Claims that this many segments have overtaken were lost, however lately their entry was read."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
 _LONGEST_PAUSE_SECONDS = 0.02

@@ -10,11 +10,12 @@ from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
+from hedgerow.cluster.indexing.protocol import ARCHIVE
 from hedgerow.errors import Unavailable
 from hedgerow.index import histories
 from hedgerow.index.feed import Log
 from hedgerow.index.shard import Shard
-from hedgerow.index.slots import Slots
+from hedgerow.index.slots import ALL, Slots
 from hedgerow.util.tasks import spawn
 
 _FOLLOW_SECONDS = 0.1
@@ -32,9 +33,16 @@ class Holding:
         self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers, catalog: Catalog
     ) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
+        is_sparse, slots = slots == ARCHIVE, slots or ALL
         self.feed = HearingFeed(log, slots, helpers)
         self.shard = Shard(
-            self.folder, self.feed, slots, is_lasting=True, on_rebuild=self._distrust, find_runs=self._copy
+            self.folder,
+            self.feed,
+            slots,
+            is_lasting=True,
+            is_sparse=is_sparse,
+            on_rebuild=self._distrust,
+            find_runs=self._copy,
         )
         self.answerer = answering.Answerer(self.feed, self.shard)
         self._slots, self._catalog = slots, catalog

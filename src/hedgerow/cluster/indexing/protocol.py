@@ -11,6 +11,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Hint
 from hedgerow.cluster.map.live import LiveMap
+from hedgerow.cluster.map.record import Map, Share
 from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import Claims, Matches, squeeze_matches
 from hedgerow.format.segment import Segment
@@ -20,6 +21,8 @@ from hedgerow.index.slots import Slots
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
+ARCHIVE: Slots = 0
+"""In the place of its slots, this names the share that has the archive's keys. It has them in all slots."""
 PROBE_CLAIMS = 1 << 16
 """The most in one probe."""
 OVERHEAD_BYTES = 500
@@ -33,8 +36,16 @@ class Part(NamedTuple):
     holders: tuple[Node, ...]
 
 
-def parts(live: LiveMap) -> list[Part]:
-    return [Part(it.slots, tuple(map(live.node, it.holders))) for it in live.map.index]
+def archive_shares(shares: Iterable[Share]) -> tuple[Share, ...]:
+    """It goes where slot 0 does. Its first holder is that share's second, which is seldom asked about anything else."""
+    return tuple(Share(ARCHIVE, it.holders[1:] + it.holders[:1]) for it in shares if it.slots & 1)
+
+
+def holders_of(map: Map, share: Slots) -> list[str]:
+    """Those that hold it, and then those that are making it."""
+    if share != ARCHIVE:
+        return map.index_holders(share)
+    return [*{id: None for it in archive_shares((*map.index, *map.next_index)) for id in it.holders}]
 
 
 def nearest_first(live: LiveMap, part: Part) -> Part:

@@ -12,17 +12,17 @@ from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
-from hedgerow.cluster.indexing import folders, protocol
+from hedgerow.cluster.indexing import archive, folders, protocol
 from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
-from hedgerow.cluster.indexing.protocol import Addressed, Announcement
+from hedgerow.cluster.indexing.protocol import ARCHIVE, Addressed, Announcement
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Log
 from hedgerow.index.slots import Slots
-from hedgerow.util.tasks import spawn
+from hedgerow.util.tasks import side_by_side, spawn
 
 T = TypeVar("T")
 Asked = TypeVar("Asked", protocol.Questions, protocol.Crowd)
@@ -33,8 +33,10 @@ class ShardServer:
         self._peers, self._live = peers, peers.live
         self._history, self._incarnation = history, incarnation
         self._log, self._helpers, self._catalog = log, Helpers(peers, incarnation, log), catalog
-        self._holdings = {slots: self._open(slots) for slots in self._given()}
-        folders.remove(self._live.me, but=[it.folder for it in self._holdings.values()])
+        self._holdings = {slots: self._open(slots) for slots in self._given() - {ARCHIVE}}
+        folders.remove(
+            self._live.me, but=[folders.path_of(self._live.me, history, it) for it in self._given()]
+        )
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
@@ -60,10 +62,16 @@ class ShardServer:
                 await self._live.newer(self._live.map.version)
 
     async def _follow_share(self, slots: Slots) -> NoReturn:
+        async def follow() -> None:
+            self._holdings[slots] = self._holdings.get(slots) or self._open(slots)
+            await self._holdings[slots].follow()
+
         async def act(is_given: bool) -> None:
-            if is_given:
-                self._holdings[slots] = self._holdings.get(slots) or self._open(slots)
-                await self._holdings[slots].follow()
+            if is_given and slots == ARCHIVE:
+                await archive.wait_for_archive(self._catalog.refs)
+                await side_by_side(follow(), archive.take_over(self._catalog))
+            elif is_given:
+                await follow()
             elif slots in self._holdings:
                 dropping = spawn(self._holdings.pop(slots).drop())
                 try:
@@ -76,10 +84,12 @@ class ShardServer:
         await self._live.run_with(lambda: slots in self._given(), act)
 
     def _given(self) -> set[Slots]:
-        return self._live.map.index_shares(self._live.me.id)
+        shares = self._live.map.index_shares(self._live.me.id)
+        return shares | {ARCHIVE for slots in shares if slots & 1}
 
     def _open(self, slots: Slots) -> Holding:
-        return Holding(self._peers, self._history, slots, self._log, self._helpers, self._catalog)
+        catalog, log = archive.sources_of(slots, self._catalog, self._log)
+        return Holding(self._peers, self._history, slots, log, self._helpers, catalog)
 
     async def _answer(self, work: Callable[[Answerer, Asked], Awaitable[T]], asked: Asked) -> T:
         await self._live.confirm(asked.voters_term)
@@ -88,6 +98,10 @@ class ShardServer:
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:
             raise Replaced
+        if asked.slots == ARCHIVE and ARCHIVE not in self._holdings and ARCHIVE in self._given():
+            self._holdings[ARCHIVE] = self._open(
+                ARCHIVE
+            )  # Another holder has been quicker to see the archive.
         if asked.slots not in self._holdings:
             raise Unavailable(f"{self._live.me.name} does not hold that share of the index")
         return self._holdings[asked.slots]

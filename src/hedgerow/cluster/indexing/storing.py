@@ -15,7 +15,9 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from hedgerow.cluster.indexing import folders
+from hedgerow.cluster.indexing.archive import sources_of
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of, unchanged
+from hedgerow.cluster.indexing.protocol import archive_shares
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.collect import epochs
 from hedgerow.errors import Unavailable
@@ -25,7 +27,7 @@ from hedgerow.index import extents
 from hedgerow.index.checkpoints import Erasures
 from hedgerow.index.feed import Log
 from hedgerow.index.run import Damaged, Extent, Run, new_seed
-from hedgerow.index.slots import Slots
+from hedgerow.index.slots import ALL, Slots
 from hedgerow.storage.objects import object_name
 from hedgerow.storage.reserve import Filling
 from hedgerow.util.tasks import map_limited, retry, side_by_side
@@ -49,12 +51,14 @@ logger = logging.getLogger(__name__)
 
 async def store_runs(live: LiveMap, history: str, catalog: Catalog, log: Log) -> NoReturn:
     def places() -> tuple[tuple[Slots, int], ...] | None:
-        id = live.me.id
-        return tuple((it.slots, it.holders.index(id)) for it in live.map.index if id in it.holders) or None
+        id, shares = live.me.id, (*live.map.index, *archive_shares(live.map.index))
+        return tuple((it.slots, it.holders.index(id)) for it in shares if id in it.holders) or None
 
     async def store(places: tuple[tuple[Slots, int], ...]) -> None:
         storers = [
-            Storer(catalog, log, folders.path_of(live.me, history, slots), rank, takes_new)
+            Storer(
+                *sources_of(slots, catalog, log), folders.path_of(live.me, history, slots), rank, takes_new
+            )
             for slots, rank in places
             for takes_new in (True, False)
         ]
@@ -115,7 +119,7 @@ class Storer:
             if now > since + _ABANDONED_SECONDS and await self._catalog.drop(run):
                 del self._unfinished[run]
         complete = {it: extent_of(it) for it in runs if it.is_complete}
-        gone, slots = extents.superseded(complete), folders.slots_of(self._folder.name)
+        gone, slots = extents.superseded(complete), folders.slots_of(self._folder.name) or ALL
         for run in sorted(gone, key=lambda it: it.key):
             if (its := complete[run]).slots & slots or not its.slots:
                 await self._catalog.drop(run, unchanged(_around(its, complete.keys() - gone)))
@@ -126,7 +130,9 @@ class Storer:
 
         A shard that is rebuilt deletes its files, and then all records. A store that goes back loses the record.
         """
-        record = StoredRun((), run.path.name, run.size_bytes, run.parts.ending, new_seed())
+        record = StoredRun(
+            (), run.path.name, run.size_bytes, run.parts.ending, new_seed(), self._catalog.of_archive
+        )
         if not await self._catalog.refs.commit({record.key: 0}, {record.key: encode(record)}):
             return
         try:

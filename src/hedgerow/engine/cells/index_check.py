@@ -10,6 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, claim_ids
+from hedgerow.format.records import ARCHIVE_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Lost
@@ -41,15 +42,19 @@ async def mend(
         return claims.take(step), claims.positions()[step] + (number << POSITION_BITS)
 
     rows = {number for number, it in segments.items() if it.producer is None and not it.stores_claims}
-    samples = await map_limited(sample, [number for number in segments if number not in rows])
+    archive = [number for number, it in segments.items() if it.producer == ARCHIVE_PRODUCER]
+    archived = await map_limited(sample, archive)
+    samples = await map_limited(sample, sorted(segments.keys() - rows - {*archive}))
     samples += (
         [await _sample_rows(engine, {number: segments[number] for number in sorted(rows)})] if rows else []
     )
     wrong, failures = {}, []
-    for name, index in copies.items():
+    for name, copy in copies.items():
         try:
-            for exact in True, False:
-                number = await _misplaced(index, [each for each in samples if each[0].exact == exact])
+            tests = [(copy, [each for each in samples if each[0].exact == exact]) for exact in (True, False)]
+            tests += [(await copy.of_archive(engine.refs, max(archive)), archived)] if archive else []
+            for index, some in tests:
+                number = await _misplaced(index, some)
                 if number and any((await engine.log.read(number, 1))[:1]):  # Or it was collected meanwhile.
                     logger.warning("%s is wrong about segment %d; rebuilding it from the log", name, number)
                     wrong[name] = number

@@ -11,9 +11,14 @@ Read: TypeAlias = Callable[[list[str], int], Awaitable[dict[str, bytes]]]
 
 
 class Lookups:
-    """Those that start in one turn of the loop share a probe. None waits for an earlier probe, which may be stuck."""
+    """Those that start in one turn of the loop share a probe, and in a busy cluster those of one beat.
 
-    def __init__(self) -> None:
+    None waits for an earlier probe, which may be stuck.
+    """
+
+    def __init__(self, beat_seconds: Callable[[], float] = lambda: 0) -> None:
+        self._beat_seconds = beat_seconds
+        self._looked_at = 0.0
         self.evicted = 0
         """How far the last read of the epoch said to look."""
         self._gathered: list[tuple[str, asyncio.Future[bytes | None]]] = []
@@ -32,6 +37,10 @@ class Lookups:
         return found
 
     async def _look(self, read: Read) -> None:
+        if beat := self._beat_seconds():
+            now = asyncio.get_running_loop().time
+            await asyncio.sleep(self._looked_at + beat - now())
+            self._looked_at = now()
         gathered, upto = self._gathered, self._upto
         self._gathered, self._upto = [], 0
         try:

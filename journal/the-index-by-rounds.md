@@ -1,0 +1,44 @@
+# The index by rounds
+
+**Problem.** On 13 machines the index took 7.8 ms of a cycle's 38, and the loop of a share's busiest holder 720 µs, so it was full at 1,000 to 1,800 cycles a second. Every share hears of every write. A front announced each to twelve holders, and then asked four.
+
+## The limits
+
+A mean cycle stores 7,500 claims and seeks 12,500. In `benchmarks/index_native.py`, a claim takes 18 to 32 ns to add, 30 to save and 18 to guide. An absent id takes 22 ns, and a present one 110 to 130, for four misses of the cache.
+That is 1.3 ms for the holder that is asked, and 0.3 for each that only keeps claims and writes runs. So three copies take **1.9 ms before any message.**
+
+A share's loop sees every write, however many shares there are. More shares only divide its bytes, while its native work already runs in threads. They multiply the messages: a round is two sends for each share.
+
+## What was built
+
+- **A front sends a share's first holder one message a round,** with the claims and questions of all its writes. The other two hear in bulk, up to 0.3 s later, just after a round.
+- **The beat is a quarter of the time that writes take to be stored and logged,** once 16 are at that stage, and at most 0.1 s. A beat that followed only the rate was too short on slow machines, which need it most. That one stays as a floor, for when the index itself is the queue. Reads and merges ask several questions in turn, and cut the wait to 20 ms.
+- **A holder answers all messages that waited for one round of its shard with one search.**
+- **A busy front leaves a first holder only for lasting slowness.** One that hears in bulk must first catch up, which takes longer than a short stall.
+
+## Native steps
+
+These come from [earlier work](unreleased/who-waits-for-the-index.md), but for the last row. Figures are three runs in turn on a busy machine, whose third was disturbed.
+
+| change, by itself | before | after |
+| --- | --- | --- |
+| A head of its own for most words: ns to add a scattered value | 102, 107, 101 | 32, 31, 50 |
+| A guide from two runs on: ns for an absent id, with three runs | 78, 75, 70 | 22, 21, 35 |
+| Prefetches that keep ahead: ns to add an id | 23, 25, 21 | 18, 18, 30 |
+| Bytes of an announced id | 13 | 11 |
+| Matches go in the order of their queries, as steps between addresses: bytes for an id | 10 | 1 for neighbouring rows, up to 5 |
+
+## What failed
+
+- **A margin of 0.25 s before leaving a holder** kept one that was 0.2 s slow for good. A margin that grew with the beat sent fronts back to it every second, as the bad news faded.
+- **Fronts that disagreed made both holders look slow,** since a question at the second waited for claims that others held back. So the hold is ten beats at most, and a front that has passed a holder over tells all at once for 10 s.
+- **A stall lowered the measured rate,** and so ended the rounds just as the backlog came. The rate now fades.
+- **Any cluster above 200 writes a second counted as busy.** That gave six callers on slow disks a beat, which would only slow them.
+
+## Not built
+
+| | why |
+| --- | --- |
+| A process that gathers all fronts' rounds and deals them to the shares | It would allow any number of shares, but adds a hop and 180 kB a cycle. |
+| The first holder passes claims on to the others | It would send 100 MB/s more at 3,000 cycles a second, on links of 300. |
+| More than 32 slots | They do not bind. Five shares are usual, and the target's 8 billion rows in 32 would take 4 GB a holder. |
