@@ -243,6 +243,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
 | [checks-of-the-080-release](checks-of-the-080-release.md) | Installs from a wheel and from git, and the examples of 0.7.0's manual. | Record |
 | [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
+| [a-writes-bytes](a-writes-bytes.md) | A write keeps its pages, fronts are filled further, and Python's collector rests. | Stands |
 | [rounds](rounds.md) | Under load the leader commits on a beat, and each front sends one round of calls for it. | Stands |
 
 ## Replaced
