@@ -98,7 +98,8 @@ class Framed(asyncio.Protocol):
             parts: Sequence[Bytes] = (body,)
             size = len(body)
         else:
-            parts = [memoryview(part).cast("B") for part in (body if isinstance(body, list) else [body])]
+            given = body if isinstance(body, list) else [body]
+            parts = [part if type(part) is bytes else memoryview(part).cast("B") for part in given]
             size = sum(map(len, parts))
         if not self._outgoing:
             asyncio.get_running_loop().call_soon(self._flush)

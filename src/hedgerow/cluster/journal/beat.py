@@ -19,7 +19,9 @@ _FOLLOWERS = 9
 _SECONDS_A_CALL = 0.00008
 """For each beyond those, times the root of the number of followers."""
 _SHARE_OF_AGE = 0.2
-"""A beat may be this share of the mean age of the requests that commit. With more, it would feed on its own delays."""
+"""A beat may be this share of the mean age of the requests that commit, which adds a like share to a cycle's time."""
+_COSTLY_FOLLOWERS = 6
+"""With fewer, there is less to save, and the share is less in proportion."""
 _BUSY_CALLS, _BUSY_SECONDS = 20, 0.1
 """That is only while transactions come at this rate."""
 OLDEST_SECONDS = 1.0
@@ -61,7 +63,8 @@ class Beat:
         self._crowd += _NEWS_WEIGHT * (min(waiting, FEW + 2 * most / each) - self._crowd)
         for_crowd = (min(self._crowd, 4 * waiting) - FEW) * each
         is_busy = self._calls > _BUSY_CALLS and monotonic() - self._heard_at < _BUSY_SECONDS
-        seconds = min(max(for_crowd, _SHARE_OF_AGE * self._age * is_busy), most)
+        for_age = _SHARE_OF_AGE * min(followers / _COSTLY_FOLLOWERS, 1) * self._age if is_busy else 0
+        seconds = min(max(for_crowd, for_age), most)
         self._seconds = seconds if seconds >= _LEAST_SECONDS else 0
         self._next = monotonic() + self._seconds
         return self._seconds

@@ -82,6 +82,8 @@ class QueueHome:
         self._waiting: set[Reply] = set()
         self._probing: asyncio.Task[None] | None = None
         self._is_cut_from_bucket = False
+        self._was_in_reach = False
+        """In this turn of the loop, so a round of proposals asks once."""
         self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
@@ -102,6 +104,7 @@ class QueueHome:
 
     def dismiss_if_cut_off(self) -> None:
         """Callers need not wait while the queues try every way to an object. Their proposals may yet land."""
+        self._was_in_reach = False
         if self._waiting and self._is_cut_from_nodes():
             waiting, self._waiting = self._waiting, set()
             for reply in waiting:
@@ -110,8 +113,11 @@ class QueueHome:
     def _land(self, body: bytes, reply: Reply) -> None:
         if self._is_cut_from_bucket:
             return reply(Declined("it cannot reach the bucket"))
-        if self._is_cut_from_nodes():
-            return reply(Declined(_CUT_OFF))
+        if not self._was_in_reach:
+            if self._is_cut_from_nodes():
+                return reply(Declined(_CUT_OFF))
+            self._was_in_reach = True
+            asyncio.get_running_loop().call_soon(setattr, self, "_was_in_reach", False)
         if not (committer := self._committer):
             spawn(self._land_once_open(body, reply))
             return

@@ -53,7 +53,9 @@ async def stage(
     # A stale read fails its guard, or shows a merge that was recorded.
     entries = await refs.get(*new, REIGN) if new and not are_new else [None] * len(new)
     for key, entry in zip(new, entries, strict=False):
-        before = stored(entry)
-        if (after := joined(before, *new[key])) != before:
+        first, *later = new[key]
+        if not (entry or later) and first[holder][0]:  # A line's first merge, as most are.
+            guards[key], changes[key] = 0, encode(first)
+        elif (after := joined(before := stored(entry), first, *later)) != before:
             guards[key], changes[key] = entry.revision if entry else 0, encode(after)
     return guards, changes
