@@ -12,3 +12,50 @@
 | Members calling each other to keep connections ready | 1.8 |
 
 **Wrong guess.** We took the cycle's own calls for the largest part. But any call that waited 0.1 s had its process ask every member whether it now led, hold that question for a second, and ping. So a busy cluster searched all the time, and leaders that lost a fifth of their time to it resigned.
+
+## The roofline
+
+A commit needs a message, a sync and an answer at a majority, whatever it carries. With a batch every 30 ms, 13 members and 13 fronts make about 3,500 sends a second: 1.2 a cycle at 3,000 cycles a second.
+What must grow with the cycles is small: a cycle changes 11 keys in 3.3 kB, which a member applies in about 10 µs.
+
+## What each change gave
+
+Single runs on eight cores of a busy machine, where equal runs differ by a quarter. So trust the counts first.
+
+| change | before | after |
+| --- | --- | --- |
+| **A slow call asks one follower whether it still hears the leader,** and searches only if not. A front that has just committed asks nobody. Sends a cycle for searching, on 13 nodes, in a run that still had one election | 19 | 1.3, at three times the rate |
+| **The journal and `home` run at a higher priority.** Seven nodes, 500 workers, 100 rows: cycles a second; the cycle's p99 | 454; 2.7 s | 508; 1.9 s |
+| **Lists and the beat.** `benchmarks/journal.py`, five nodes, µs a cycle: the leader; all followers | 239; 305 | 130; 194. With the native map too, and the second phase below, 101; 119 |
+| **The beat by itself,** with lists. Seven nodes, 300 workers, 10,000 rows: batches a second; followers and leader, ms a cycle | 190; 4.2 | 40; 2.6 |
+| The same with 32 workers: ms a cycle; cycles a second | 8.9; 146 | 6.3; 174 |
+| **LZ4 for letters** of over 8 KiB. kB a cycle to 12 followers | 31 to 34 | 12 |
+| **Followers call four others a second,** in turn, and no longer all. Sends a second on 31 nodes, by arithmetic | 1,860 | 370 |
+| **Bundlers and fronts read the log from their own node's member.** They had read 85% of what the leader sent of it. | 13 kB a cycle | Only the index's part |
+| **A queue's pack rides up to 64 KiB.** One with a leaf of the tree, or over 60 merges, had been put to all holders and then read from them by every front. | Two more trips for a cycle | Not timed |
+
+The native map is [the one that was measured before](unreleased/the-leaders-loop.md): 25 µs a cycle to 5.7, on every member.
+LZ4 is now only on the wire, so the journal's files keep their format, and a supervisor can read them without Arrow.
+
+## When to keep a beat
+
+| signal | result |
+| --- | --- |
+| The calls that wait at the leader | Kept. But a leader that is first on its machine answers in 3 ms, so with 500 workers it saw 20 calls, and made 150 batches a second. The crowd was in the fronts. |
+| How late the fronts' loops run | It found fronts that are short of CPU: 35 batches a second, and followers from 1.5 ms to 0.8. It missed those that wait for the index or the holders, though their cycles took 1.4 s. |
+| The operations under way in all fronts | Not built. The beat's own delay raises that count, so from about 500 cycles a second it would always be at its longest. |
+| **The age of the requests that commit** | Kept: a beat is a fifth of their mean age, while over 200 transactions come a second. So it adds about a fifth to a cycle's time, whatever made that long, and nothing to a quick one. |
+
+With fewer than six followers the share is less, since a batch then costs little.
+
+**Phases.** An answer says when the next batch leaves, and a front sends a quarter of a beat before that. With only that phase, a quick read was answered just after its front's round had left, and the commit that followed waited a whole beat.
+So quick reads and merges leave earlier, at 0.55 of a beat. In `benchmarks/journal.py` a cycle went from 312 ms to 250.
+
+## Not built
+
+| idea | why |
+| --- | --- |
+| One call for a list of merges | A round's merges already share a send. A list would save about 8 µs of the queue's 130, and needs answers in parts, since a reservation may hold one merge for seconds. |
+| Cheaper frames and futures | A small call costs 16 µs at both ends together in a stream, and 69 alone. The rest is the kernel's, and only fewer sends cut it. |
+| `SCHED_BATCH` for the other roles | 501 and 506 cycles a second, against 508. |
+| Zeros written ahead in the journal's file | With a beat a member syncs 30 times a second, so it would save under 1% of a core. |
