@@ -42,7 +42,7 @@ class Zone:
         for at, held in enumerate(divided(machines)):
             folder = folders.prepare(node := self.node(f"node{at}"), HISTORY, held)
             self.shards[node.name] = shard = Shard(folder, self.log, held, **options)
-            self.copiers[node.name] = Copier(self.shelf.catalog, held, shard, folder)
+            self.copiers[node.name] = Copier(self.shelf.catalog, held, shard, folder, None)
             await shard.advance()
 
     async def store(self, folder):

@@ -7,7 +7,7 @@ import shutil
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import folders, storing
+from hedgerow.cluster.indexing import copying, folders, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.index import cover, extents, slots, table
@@ -112,6 +112,34 @@ def test_runs_that_have_not_been_copied_answer_from_their_objects(simulate, monk
 
     if is_planted:
         monkeypatch.setattr(Sources, "fetch_for", lambda *_: asyncio.sleep(0))
+    simulate(story)
+
+
+@pytest.mark.parametrize("first", ["copies", "dies", "is stuck"])
+def test_emptied_holders_copy_in_turn_and_none_waits_long_for_another(simulate, monkeypatch, first):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
+        network.shelf.catalog.objects.seconds = 0.3
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(0.001)
+        if first == "is stuck":
+            network.holding(holders[0])._copier._lanes.is_open.clear()
+            network.holding(holders[0])._copier._queue_up = lambda _: asyncio.sleep(0)
+        await asyncio.sleep(2)
+        before = [network.holding(it).position for it in holders]
+        if first == "dies":
+            network.kill(holders[0])
+        await network.write(network.front(), list(range(100)))
+        assert network.slowest < (17 if first == "is stuck" else 3)
+        if first == "copies":
+            after = [network.holding(it).position for it in holders]
+            assert after[0] > before[0] and after[1:] == [it + 1 for it in before[1:]]
+        await asyncio.sleep(60)
+        assert {network.holding(it).position for it in holders[1:]} == {len(network.log)}
+        assert network.fetches < 2 * TABLE_WRITES
+
     simulate(story)
 
 
@@ -241,6 +269,8 @@ def test_failing_stores_two_builders_and_emptied_shares_hide_no_rival(simulate, 
 
     if seed % 2:
         monkeypatch.setattr(storing, "_SLACK_SECONDS", 0)
+    if seed % 4 > 1:
+        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
     simulate(story, seed)
 
 

@@ -12,8 +12,8 @@ from hedgerow.storage.objects import Bytes, Span
 PREFIX = "root/index/"
 ARCHIVE_APART = "archive-apart"
 """Empty, and never deleted. The archive's keys have a share of their own, and new segments of them say so."""
-BLOCK_BITS = 15
-PART_BLOCKS = 128
+BLOCK_BITS = 13
+PART_BLOCKS = 512
 _CHECK_BYTES = 8
 
 

@@ -7,13 +7,14 @@ import asyncio
 import logging
 import math
 from collections import Counter
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from functools import partial
 from itertools import repeat, takewhile
 from pathlib import Path
 
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of
-from hedgerow.cluster.indexing.downloads import Download
+from hedgerow.cluster.indexing.downloads import Download, Lanes
 from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index import extents, histories
@@ -27,7 +28,10 @@ _LEAST_FRACTION, _LEAST_SEGMENTS, _LEAST_BYTES = 1 / 8, 1024, 8 << 20
 """A run is taken if what is new in it comes to any of these."""
 _TRIES = 2
 """A stored run that proves unusable so often is dropped, so that a holder stores its own in its place."""
-_URGENT_READS, _BACKGROUND_READS = 16, 4
+_BACKGROUND_READS = 4
+_TURN_BYTES, _TURN_SECONDS, _TURN_POLL_SECONDS = 32 << 20, 15, 0.5
+"""Holders that all lack so much take turns, for this long at most. They share the sources, and one can answer."""
+_NEARLY_ALL = 0.9
 _PAUSE_SECONDS, _PATIENCE_SECONDS = 1, 60
 """If no object can be read for this long, the runs with gaps are computed from the log."""
 
@@ -35,11 +39,20 @@ logger = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(self, catalog: Catalog, slots: Slots, shard: Shard, folder: Path) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        slots: Slots,
+        shard: Shard,
+        folder: Path,
+        positions_ahead: Callable[[], Awaitable[Collection[int]]],
+    ) -> None:
+        """`positions_ahead` gives those of the holders that answer, and come before this one."""
         self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
         self._downloads: list[Download] = []
         self._tries = Counter[str]()
-        self._lanes = asyncio.Semaphore(_URGENT_READS)
+        self._lanes = Lanes()
+        self._positions_ahead = positions_ahead
         self._stops = 0
         self._filling: list[asyncio.Task[None]] = []
         for left in own_files.files(folder, histories.PARTIAL):
@@ -57,7 +70,7 @@ class Copier:
         stops = self._stops
         downloads = [Download(self._catalog, it, self._folder, self._lanes) for it in await self._wanted()]
         try:
-            are_open = await map_limited(self._open, downloads)
+            are_open, _ = await asyncio.gather(map_limited(self._open, downloads), self._queue_up(downloads))
             opened = [it for it, is_open in zip(downloads, are_open, strict=True) if is_open]
             is_current = opened and stops == self._stops
             others = await self._shard.adopt([it.run for it in opened]) if is_current else []
@@ -104,6 +117,26 @@ class Copier:
                 else:
                     await self._catalog.drop(run)
         return wanted
+
+    async def _queue_up(self, downloads: list[Download]) -> None:
+        async def is_another_copying() -> bool:
+            return any(it < _NEARLY_ALL * last for it in await self._positions_ahead())
+
+        async def wait() -> None:
+            try:
+                async with asyncio.timeout(_TURN_SECONDS):
+                    while True:  # One ahead may start late.
+                        await asyncio.sleep(_TURN_POLL_SECONDS)
+                        is_open.clear() if await is_another_copying() else is_open.set()
+            except TimeoutError:
+                is_open.set()
+
+        is_open = self._lanes.is_open
+        if sum(it.stored.size_bytes for it in downloads) >= _TURN_BYTES and not self._downloads:
+            last = max(extent_of(it.stored).last for it in downloads)
+            if await is_another_copying():
+                is_open.clear()
+            spawn(wait())
 
     async def _open(self, download: Download) -> bool:
         try:

@@ -3,8 +3,8 @@
 import asyncio
 import os
 import weakref
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -19,10 +19,43 @@ from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.util.tasks import spawn
 
-_GAP_BLOCKS = 3
+_GAP_BLOCKS = 2
 """To read so few more costs less than another read."""
-_READ_BLOCKS = 128
+_READ_BLOCKS = 512
 """Scattered blocks are read together, up to this many."""
+_URGENT_READS = 8
+_YIELD_SECONDS = 1
+"""A read in the background waits this long at most for those that searches need."""
+
+
+class Lanes:
+    """Orders the reads of one holder's downloads."""
+
+    def __init__(self) -> None:
+        self.is_open = asyncio.Event()
+        """While it is clear, searches that would need a read are refused, and the background waits."""
+        self._slots = asyncio.Semaphore(_URGENT_READS)
+        self._urgent, self._is_quiet = 0, asyncio.Event()
+        self.is_open.set()
+        self._is_quiet.set()
+
+    @asynccontextmanager
+    async def urgently(self) -> AsyncIterator[None]:
+        self._urgent += 1
+        self._is_quiet.clear()
+        try:
+            async with self._slots:
+                yield
+        finally:
+            self._urgent -= 1
+            if not self._urgent:
+                self._is_quiet.set()
+
+    async def give_way(self) -> None:
+        await self.is_open.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_YIELD_SECONDS):
+                await self._is_quiet.wait()
 
 
 class Download:
@@ -30,8 +63,7 @@ class Download:
 
     run: Run
 
-    def __init__(self, catalog: Catalog, stored: StoredRun, folder: Path, lanes: asyncio.Semaphore) -> None:
-        """`lanes` limits the reads for searches."""
+    def __init__(self, catalog: Catalog, stored: StoredRun, folder: Path, lanes: Lanes) -> None:
         self._catalog, self.stored, self._lanes = catalog, stored, lanes
         self._path, self._scratch = folder / stored.name, folder / f"{stored.salt:016x}.part"
         self._are_present = np.zeros(stored.block_count, bool)
@@ -80,6 +112,7 @@ class Download:
     async def fill(self, blocks: range) -> None:
         """It is synced at once, so that others' fsyncs never wait long."""
         if not self._are_present[blocks.start : blocks.stop].all():
+            await self._lanes.give_way()
             await self._fetch(np.arange(blocks.start, blocks.stop), is_urgent=False)
             await asyncio.to_thread(os.fdatasync, self._file)
 
@@ -94,6 +127,8 @@ class Download:
     async def _fetch_for(self, asked: Sequence[Claims]) -> None:
         bits = index_runs.BLOCK_BITS
         while len(needed := self.run.needed_blocks(asked, self._are_present, bits)):
+            if not self._lanes.is_open.is_set():
+                raise Unavailable("another holder is copying that share of the index first")
             try:
                 await self._fetch(needed)
             except OSError as error:
@@ -123,7 +158,7 @@ class Download:
                     raise OSError("a write was cut short")
 
         try:
-            async with self._lanes if is_urgent else asyncio.Lock():
+            async with self._lanes.urgently() if is_urgent else nullcontext():
                 found = await get_many(self._catalog.objects, list(map(self.stored.locate, batch)))
             await asyncio.to_thread(write, found)
             for blocks in batch:
