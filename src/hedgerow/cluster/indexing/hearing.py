@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
-from hedgerow.cluster.indexing.helping import Helpers
+from hedgerow.cluster.indexing.helping import Helpers, Orders
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, words_producer
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.errors import Unavailable
@@ -35,7 +35,7 @@ class HearingFeed(Feed):
     def __init__(self, log: Log, slots: Slots, helpers: Helpers) -> None:
         super().__init__(log)
         self._slots = slots
-        self._helpers = helpers
+        self._orders = Orders(helpers, slots)
         self._heard: Cache[bytes] = Cache(_HEARD_BYTES)
         self._passed: Cache[bytes] = Cache(_PASSED_BYTES)
         """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
@@ -134,7 +134,9 @@ class HearingFeed(Feed):
     async def _with_fetched(
         self, found: dict[int, Bytes | None], segments: Mapping[int, Segment], slots: Slots
     ) -> dict[int, Bytes | None]:
-        given = await self._helpers.ask(segments, self._slots)
+        if not segments:
+            return found
+        given = await self._orders.fill(segments, self._overdue_from(max(segments) + 1))
         found |= {at: self._packed(it, given[it.object]) for at, it in segments.items() if it.object in given}
         left = {at: it for at, it in segments.items() if at not in found}
         try:
@@ -152,6 +154,16 @@ class HearingFeed(Feed):
     def _known_from(self, first: int) -> list[Segment | None]:
         known = takewhile(self._known.__contains__, range(first, first + _ROUND_ENTRIES))
         return [self._known[number][0] for number in known]
+
+    def _overdue_from(self, first: int) -> dict[int, Segment]:
+        return {
+            number: it
+            for number, it in enumerate(self._known_from(first), first)
+            if it
+            and self._patience(number) <= 0
+            and count_in(it, self._slots)
+            and not self._heard.get(it.object)
+        }
 
     def _patience(self, number: int) -> float:
         """The seconds for which its claims are still awaited."""

@@ -6,9 +6,10 @@ hash every id of the store, and each new holder of the share would do so again.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
+from itertools import islice
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, WORK_OUT, Wanted, words_producer
@@ -18,8 +19,10 @@ from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import squeeze
 from hedgerow.format.segment import Segment
-from hedgerow.index.feed import Feed, Log
-from hedgerow.index.slots import Slots
+from hedgerow.index.feed import Feed, Log, in_slots
+from hedgerow.index.slots import ALL, Slots
+from hedgerow.index.twins import signature
+from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, abandon, map_limited, spawn
 
 _OWN_SEGMENTS = 8
@@ -32,15 +35,17 @@ _SILENCE_SECONDS = 15
 _READS_AT_ONCE = 1024
 _FAR_BEHIND = 200
 """Only a holder that lacks much of the log asks one helper about so many segments."""
-_KEPT_BYTES = 32 << 20
-"""For the share's other new holders, which ask the same machine about the same segments."""
+_KEPT_BYTES, _KEPT_SECONDS = 96 << 20, 30
+"""For the other holders, of any share, which ask the same machine about the same segments after a restart."""
+_LIST_CLAIMS, _LIST_SEGMENTS, _LISTS_AHEAD = 1 << 21, 512, 2
 
 
 class Helpers:
     def __init__(self, peers: Peers, incarnation: str, log: Log) -> None:
         self._peers, self._incarnation = peers, incarnation
         self._feed = Feed(log)
-        self._kept: Cache[bytes] = Cache(_KEPT_BYTES)
+        self._kept: Cache[Bytes] = Cache(_KEPT_BYTES)
+        self._forgetting: asyncio.TimerHandle | None = None
 
     async def ask(self, segments: Mapping[int, Segment], slots: Slots) -> dict[str, bytes]:
         """By object, the squeezed claims of as many as the others could read."""
@@ -95,19 +100,65 @@ class Helpers:
             raise Replaced
         found, slots = {}, wanted.slots
 
-        async def work_out(segment: Segment) -> tuple[bytes, int]:
-            squeezed = squeeze(words_producer(segment), await self._feed.claims(segment, slots), slots)
-            return squeezed, len(squeezed) + OVERHEAD_BYTES
+        async def work_out(segment: Segment) -> tuple[Bytes, int]:
+            return (packed := await self._feed.claims(segment, ALL)), len(packed) + OVERHEAD_BYTES
 
         async def add(segment: Segment) -> None:
             with suppress(Unavailable):
-                found[segment.object] = await self._kept.load(
-                    (segment.object, slots), partial(work_out, segment)
-                )
+                packed = await self._kept.load(segment.object, partial(work_out, segment))
+                own = in_slots(segment, packed, slots)
+                found[segment.object] = squeeze(words_producer(segment), own, slots)
 
         with hurrying(self._peers.live.me) if len(wanted.segments) > _FAR_BEHIND else nullcontext():
             await map_limited(add, wanted.segments, _READS_AT_ONCE)
+        if self._forgetting:
+            self._forgetting.cancel()
+        self._forgetting = asyncio.get_running_loop().call_later(_KEPT_SECONDS, self._forget)
         return found
+
+    def _forget(self) -> None:
+        self._kept = Cache(_KEPT_BYTES)
+
+
+class Orders:
+    """What one holder has asked of the helpers. They read its next segments while it takes in the last."""
+
+    def __init__(self, helpers: Helpers, slots: Slots) -> None:
+        self._helpers, self._slots = helpers, slots
+        self._placed: dict[str, asyncio.Task[dict[str, bytes]]] = {}
+        """By object."""
+
+    async def fill(self, due: Mapping[int, Segment], later: Mapping[int, Segment]) -> dict[str, bytes]:
+        """As `Helpers.ask`, for those that are due."""
+        near = {it.object for it in (*due.values(), *later.values())}
+        self._placed = {name: order for name, order in self._placed.items() if name in near}
+        self._place(self._unplaced(due))
+        orders = {self._placed.pop(name): None for name in {it.object: None for it in due.values()}}
+        if len(due) > _OWN_SEGMENTS:
+            room = max(0, _LISTS_AHEAD - len({*self._placed.values()}))
+            for segments in islice(_in_lists(self._unplaced(later)), room):
+                self._place(segments)
+        return {name: claims for order in orders for name, claims in (await order).items()}
+
+    def _unplaced(self, segments: Mapping[int, Segment]) -> dict[int, Segment]:
+        return {number: it for number, it in segments.items() if it.object not in self._placed}
+
+    def _place(self, segments: Mapping[int, Segment]) -> None:
+        if segments:
+            order = spawn(self._helpers.ask(segments, self._slots))
+            self._placed |= {it.object: order for it in segments.values()}
+
+
+def _in_lists(segments: Mapping[int, Segment]) -> Iterator[dict[int, Segment]]:
+    """Only full ones, and without twins."""
+    found, signatures, claims = {}, set(), 0
+    for number, segment in segments.items():
+        if (signed := signature(segment)) not in signatures:
+            signatures.add(signed or None)
+            found[number], claims = segment, claims + segment.claim_count
+        if claims >= _LIST_CLAIMS or len(found) >= _LIST_SEGMENTS:
+            yield found
+            found, claims = {}, 0
 
 
 async def _stragglers(calls: set[asyncio.Task[None]]) -> set[asyncio.Task[None]]:
