@@ -9,8 +9,6 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeAlias
 
-from msgspec import msgpack
-
 from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
 from hedgerow.cluster.journal.consensus.files import Files, Image, NoRoom
 from hedgerow.cluster.journal.consensus.key_map import View
@@ -127,8 +125,8 @@ class Disk:
         encoded: queue.SimpleQueue[bytes] = queue.SimpleQueue()
 
         async def encode(view: View) -> None:
-            for page in view:
-                encoded.put(msgpack.encode(page))
+            for page in view.encoded():
+                encoded.put(page)
                 await asyncio.sleep(0)
             encoded.put(b"")
 

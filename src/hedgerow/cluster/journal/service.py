@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import starmap
 
-from msgspec import msgpack
+from msgspec import Raw, msgpack
 
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
@@ -25,8 +25,8 @@ from hedgerow.util.tasks import spawn
 
 _LOST = "the leader of the refs has lost its majority"
 
-_PAGES_A_TURN = 8
-"""About a millisecond's work, and a few if their values are large."""
+_PAGES_A_TURN = 16
+"""Under a millisecond's work, and a few if their values are large."""
 _ARRAY_32 = b"\xdd"
 """How an array starts in MessagePack, before its length."""
 
@@ -90,7 +90,9 @@ class Service:
     def _scan(self, body: bytes, reply: Reply) -> None:
         start, end, limit, most_bytes = SCAN.request_in(body)
         if limit <= PAGE_ROWS or not self._member.is_serving:
-            return self._read(lambda table: [dict(table.scan(start, end, limit, most_bytes))], reply)
+            return self._read(
+                lambda it: list(map(Raw, it.view(start, end, limit, most_bytes).encoded())), reply
+            )
         self._member.read(
             lambda table: table.view(start, end, limit, most_bytes),
             lambda it: spawn(_answer_in_pages(reply, it)),
@@ -134,8 +136,8 @@ async def _answer_in_pages(reply: Reply, view: object) -> None:
     if not isinstance(view, View):
         return answer(reply, view)
     pages: list[Bytes] = []
-    for page in view:
-        pages.append(_encode(page))
+    for page in view.encoded():
+        pages.append(page)
         if not len(pages) % _PAGES_A_TURN:
             await asyncio.sleep(0)
     reply([_ARRAY_32 + len(pages).to_bytes(4), *pages])

@@ -108,23 +108,39 @@ static void sort(Page *page) {
     }
 }
 
-/* The first rows of a range, and the size of their values: as far as the limit, or the one that reaches `most_bytes`. */
-static PyObject *rows(Page *page, PyObject *args) {
-    Bytes start, end;
+/* A mark of MessagePack, and a number of so many bytes. */
+static char *marked(char *out, int mark, uint64_t number, int bytes) {
+    *out++ = mark;
+    while (bytes--) *out++ = number >> 8 * bytes;
+    return out;
+}
+
+/* The first rows of a range, as far as the limit, or the one whose value reaches `most_bytes`. Gives them as a map in
+ * MessagePack, with their count, the size of their values, and the last key.
+ */
+static PyObject *encode(Page *page, PyObject *args) {
+    Bytes start, end, last = {"", 0};
     double limit, most_bytes;
     if (!PyArg_ParseTuple(args, "s#z#dd", &start.at, &start.size, &end.at, &end.size, &limit, &most_bytes)) return NULL;
     sort(page);
-    Py_ssize_t size = 0;
-    PyObject *found = PyDict_New();
-    for (int at = rank(page, start), stop = end.at ? rank(page, end) : page->count; found && at < stop && limit-- > 0;) {
-        Row *row = page->rows[at++];
-        PyObject *key = PyUnicode_FromStringAndSize(row->bytes, row->key_size), *pair = key ? tuple_of(row) : NULL;
-        if (!pair || PyDict_SetItem(found, key, pair)) Py_CLEAR(found);
-        Py_XDECREF(key);
-        Py_XDECREF(pair);
-        if ((size += row->value_size) >= most_bytes) break;
+    int first = rank(page, start), stop = first, most = end.at ? rank(page, end) : page->count;
+    Py_ssize_t size = 0, key_bytes = 0;
+    while (stop < most && stop - first < limit && (stop == first || size < most_bytes)) {
+        last = key_of(page->rows[stop]);
+        size += page->rows[stop++]->value_size, key_bytes += last.size;
     }
-    return Py_BuildValue("Nn", found, size);
+    PyObject *encoded = PyBytes_FromStringAndSize(NULL, 3 + (stop - first) * (5 + 1 + 5 + 9) + key_bytes + size);
+    if (!encoded) return NULL;
+    char *out = marked(PyBytes_AS_STRING(encoded), 0xDE, stop - first, 2);
+    for (int at = first; at < stop; at++) {
+        Row *row = page->rows[at];
+        out = marked(out, 0xDB, row->key_size, 4);
+        out = (char *)memcpy(out, row->bytes, row->key_size) + row->key_size;
+        out = marked(marked(out, 0x92, 0, 0), 0xC6, row->value_size, 4);
+        out = (char *)memcpy(out, row->bytes + row->key_size, row->value_size) + row->value_size;
+        out = marked(out, 0xD3, row->revision, 8);
+    }
+    return Py_BuildValue("Nins#", encoded, stop - first, size, last.at, last.size);
 }
 
 static Py_ssize_t length(Page *page) { return page->count; }
@@ -284,7 +300,7 @@ static PyObject *apply(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef page_methods[] = {
-    {"rows", (PyCFunction)rows, METH_VARARGS},
+    {"encode", (PyCFunction)encode, METH_VARARGS},
     {NULL},
 };
 static PySequenceMethods page_sequence = {.sq_length = (lenfunc)length};

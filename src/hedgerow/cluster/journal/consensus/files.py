@@ -35,7 +35,7 @@ from hedgerow.cluster.journal.consensus.chain import (
 )
 from hedgerow.cluster.journal.consensus.election import are_foreign
 from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
-from hedgerow.cluster.journal.consensus.key_map import KeyMap, Rows
+from hedgerow.cluster.journal.consensus.key_map import KeyMap, Rows, decode_rows
 from hedgerow.cluster.journal.consensus.member import Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
 from hedgerow.errors import Unavailable
@@ -74,7 +74,6 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
 
 _encode = msgspec.msgpack.encode
 _decode_record = msgspec.msgpack.Decoder(_Record).decode
-_decode_page = msgspec.msgpack.Decoder(Rows).decode
 
 
 def pages(rows: Rows) -> Iterator[Rows]:
@@ -95,7 +94,7 @@ class Image(NamedTuple):
     @classmethod
     def of(cls, rows: Rows, voters: Voters = (), ancestry: Ancestry = NO_ANCESTRY) -> "Image":
         """In pieces, each of which is quick to encode and to decode."""
-        encoded = (_encode(it) for page in pages(rows) for it in KeyMap(page).view())
+        encoded = (it for page in pages(rows) for it in KeyMap(page).view().encoded())
         return cls(store_id(rows), len(rows), encoded, voters, ancestry)
 
 
@@ -334,7 +333,7 @@ class Files:
         payloads, self.checkpoint_bytes, _ = unframe(path.read_bytes())
         rows: Rows = {}
         for page in payloads[1:]:
-            rows.update(_decode_page(page))
+            rows.update(decode_rows(page))
         if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
             raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
         return Chain(head.position, head.voters, head.ancestry), rows

@@ -25,6 +25,8 @@ PAGE_ROWS = 512
 PIECE_BYTES = 1 << 20
 """Rows are encoded and sent in pieces that end once their values reach this."""
 
+decode_rows = msgspec.msgpack.Decoder(Rows).decode
+
 
 class KeyMap:
     """The committed map, in pages that each hold a range of the keys.
@@ -80,18 +82,22 @@ class View:
     most_bytes: float
 
     def __iter__(self) -> Iterator[Rows]:
+        return map(decode_rows, self.encoded())
+
+    def encoded(self) -> Iterator[bytes]:
+        """Each piece in MessagePack, with no Python object for a row."""
         while self.pages:
-            piece, size = self.pages[0].rows(
+            piece, count, size, last = self.pages[0].encode(
                 self.start, self.end, self.limit, min(self.most_bytes, PIECE_BYTES)
             )
-            self.limit, self.most_bytes = self.limit - len(piece), self.most_bytes - size
-            if piece and self.most_bytes <= 0:
+            self.limit, self.most_bytes = self.limit - count, self.most_bytes - size
+            if count and self.most_bytes <= 0:
                 self.pages.clear()
             elif size < PIECE_BYTES:
                 self.pages.popleft()
             else:
-                self.start = next(reversed(piece)) + "\0"
-            if piece:
+                self.start = last + "\0"
+            if count:
                 yield piece
 
 
