@@ -258,7 +258,7 @@ class Gaps(msgspec.Struct, frozen=True, array_like=True):
     """Those that did not fit."""
 
 
-class ReadGaps(Request[Gaps], frozen=True):
+class ReadGaps(Request[Gaps], frozen=True, omit_defaults=True):
     """As `FindGaps`, without `SIZE`, for the first of these samples that have a gap or a stale value at the head.
 
     A row that was replaced stands for the one that has its id now.
@@ -270,6 +270,8 @@ class ReadGaps(Request[Gaps], frozen=True):
     samples: Samples
     columns: list[str]
     most_bytes: int = MAX_WRITE_BYTES
+    takes_plan: bool = False
+    """See `service.ranges`."""
 
 
 class CountFilled(Request[int], frozen=True):

@@ -18,6 +18,7 @@ PART_BYTES = 4 << 20
 """The most that a part holds. A larger payload is cut into *chunks*, each with a key of its own."""
 APART = "payload\tapart"
 """The column of a row's key and places, where its "payload" is null. No name of a user's has a tab."""
+MOST_COLUMN_BYTES = 2**31 - 1
 KEY_BYTES = 40
 PLACE = struct.Struct("<Q24sIIQ")
 """A segment's number and object, and then an offset in that, a size and a checksum."""
@@ -99,6 +100,20 @@ def without(array: pa.Array, at: Iterable[int]) -> pa.Array:
     is_dropped = np.zeros(len(array), bool)
     is_dropped[list(at)] = True
     return array.take(pa.array(np.arange(len(array)), mask=is_dropped)).cast(pa.binary())
+
+
+def joined(inline: pa.Array, apart: pa.Array, ends: Sequence[int], data: pa.Buffer) -> pa.Array:
+    """The whole column "payload". `data` has a payload for each valid value of `apart`, between 0 and the `ends`."""
+    bounds, validity = np.array(ends, np.int32), None
+    if apart.null_count:
+        is_valid = apart.is_valid()
+        bounds, validity = bounds[np.append(0, np.cumsum(np.asarray(is_valid)))], is_valid.buffers()[1]
+    loaded = pa.Array.from_buffers(pa.binary(), len(apart), [validity, pa.py_buffer(bounds), data])
+    if inline.null_count == len(inline):
+        return loaded
+    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
+    return pc.coalesce(loaded, inline)
 
 
 def sizes(apart: pa.Array) -> I64:

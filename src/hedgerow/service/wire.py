@@ -21,7 +21,7 @@ from hedgerow.service.messages import Attach, ImportRows
 PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
-_LENGTH_BYTES = 4
+LENGTH_BYTES = 4
 _encode = msgspec.msgpack.Encoder().encode
 _LARGE_BUFFER_BYTES = 128 << 10
 _LIGHT_DECODERS: dict[bytes, Callable[[memoryview, pa.Table | None], values.Data]] = {
@@ -39,12 +39,12 @@ def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
 def encode_request(message: Any, data: values.Data | None) -> bytes | memoryview:
     if data is None or not (light := light_columns.encode(sent := values.Sent.of(data))):
         return encode(message, values.as_table(data))
-    head, length = _counted(_encode(message)), len(light).to_bytes(_LENGTH_BYTES, "little")
+    head, length = _counted(_encode(message)), len(light).to_bytes(LENGTH_BYTES, "little")
     return _with_table(b"".join([head, bytes(-len(head) % 8), light_columns.START, length, light]), sent.rest)
 
 
 def _counted(part: bytes) -> bytes:
-    return len(part).to_bytes(_LENGTH_BYTES, "little") + part
+    return len(part).to_bytes(LENGTH_BYTES, "little") + part
 
 
 def _with_table(head: bytes, table: pa.Table | None) -> bytes | memoryview:
@@ -117,12 +117,15 @@ def _table(stream: memoryview) -> pa.Table | None:
     return pa.ipc.open_stream(pa.py_buffer(stream)).read_all() if len(stream) else None
 
 
+def message_end(body: memoryview) -> int:
+    return LENGTH_BYTES + int.from_bytes(body[:LENGTH_BYTES], "little")
+
+
 def _divide(body: bytes | bytearray | memoryview) -> tuple[memoryview, memoryview]:
     view = memoryview(body)
-    end = _LENGTH_BYTES + int.from_bytes(view[:_LENGTH_BYTES], "little")
-    if end > len(view):
+    if (end := message_end(view)) > len(view):
         raise _unreadable("it is cut short")
-    return view[_LENGTH_BYTES:end], view[end + -end % 8 :]
+    return view[LENGTH_BYTES:end], view[end + -end % 8 :]
 
 
 def _unreadable(reason: object) -> InvalidInput:

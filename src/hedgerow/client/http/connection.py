@@ -8,11 +8,15 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from http import HTTPStatus
 from typing import Protocol, TypeVar
+from urllib.parse import urlsplit
 
+from hedgerow.api.hosts import DEFAULT_PORT
 from hedgerow.client.http import heads
 from hedgerow.client.http.heads import ForeignReply, Head
+from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
 
 T = TypeVar("T", bytes, int)
@@ -214,6 +218,18 @@ class Connection:
         self._socket.settimeout(timeout)
         if len(self._input) > before:
             self._hear()
+
+
+@lru_cache(1024)
+def parse_address(host: str) -> Address:
+    try:
+        parts = urlsplit(f"//{host.strip()}")
+        if parts.hostname and not parts.path:
+            parts.hostname.encode("idna")  # as the socket will
+            return parts.hostname, parts.port or DEFAULT_PORT
+    except ValueError:
+        pass
+    raise InvalidInput(f"{host!r} is not a host:port")
 
 
 def _nonempty(received: T) -> T:

@@ -18,7 +18,7 @@ from statistics import median_low
 from time import monotonic
 
 from hedgerow.api.hosts import MAP_HEADER, MapNews, is_loopback
-from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection
+from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection, parse_address
 
 SILENCE_SECONDS = 1.5
 """How long a node may be silent. It grows with each timeout in a row, so that a crowd of clients backs off.
@@ -169,6 +169,14 @@ class Nodes:
                 safe = {it for it in addresses if self.tls or is_loopback(it[0])}
                 if wanted := safe | (self._given - self._listed):
                     self.all = {it: self.all.get(it) or self._unchecked(it) for it in wanted}
+
+    def reaches_most(self) -> bool:
+        """Whether it calls most of the cluster's nodes, and they are up. Until it has heard of them, it hopes so."""
+        nodes, listed = self.all, self._map.addresses
+        if not listed:
+            return len(nodes) > 1
+        up = sum(not node.is_down for it in listed if (node := nodes.get(parse_address(it))))
+        return 2 * up > len(listed)
 
     def _unchecked(self, address: Address) -> Node:
         """No call goes to it before it has passed a check."""

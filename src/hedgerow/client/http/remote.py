@@ -7,21 +7,22 @@ import time
 from functools import cache
 from http import HTTPStatus
 from typing import Any
-from urllib.parse import urlsplit
 
 import pyarrow as pa
+from msgspec import structs
 
 from hedgerow.api import limits
-from hedgerow.api.hosts import DEFAULT_PORT, MapNews, is_loopback
+from hedgerow.api.hosts import MapNews, is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
-from hedgerow.client.http.connection import Address, Connection
+from hedgerow.client.http.connection import Address, Connection, parse_address
 from hedgerow.client.http.heads import ForeignReply
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.transport import Cut
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
 from hedgerow.service.messages import CreateRef
+from hedgerow.service.ranges import PLAN, PLANNABLE
 
 _MOST_MAKERS = 1024
 _CA_HINT = "pass ca_file=, or set HEDGEROW_CA"
@@ -34,7 +35,7 @@ class _Thread(threading.local):
 
 class Remote:
     def __init__(self, hosts: str, token: str | None, ca_file: str | None) -> None:
-        addresses = tuple(_parse(host) for host in hosts.rstrip("/").split(","))
+        addresses = tuple(parse_address(host) for host in hosts.rstrip("/").split(","))
         self._token = (token or "").strip()
         if not self._token:
             raise Unauthorized("a cluster needs its token: pass token=, or set HEDGEROW_TOKEN")
@@ -50,6 +51,24 @@ class Remote:
         """The connections that made the refs which have had no write yet."""
 
     def send(
+        self, request: Request[Any], data: pa.Table | None, deadline: float
+    ) -> tuple[Any, pa.Table | None]:
+        if isinstance(request, PLANNABLE) and "payload" in request.columns and self._nodes.reaches_most():
+            allowed_seconds = deadline - time.monotonic()
+            answer, table = self._post(structs.replace(request, takes_plan=True), data, deadline)
+            if table is None or PLAN not in table.column_names:
+                return answer, table
+            if (table := self._filled(table, time.monotonic() + allowed_seconds)) is not None:
+                return answer, table
+            deadline = max(deadline, time.monotonic() + allowed_seconds / 2)
+        return self._post(request, data, deadline)
+
+    def _filled(self, planned: pa.Table, deadline: float) -> pa.Table | None:
+        from hedgerow.client.http.holders import reader_of  # Writers need no event loop.
+
+        return reader_of(self._nodes).filled(planned, self._token, deadline)
+
+    def _post(
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
         try:
@@ -93,7 +112,7 @@ class Remote:
         nodes.note_answer(node, status)
         if connection.map_news:
             news = MapNews.parse(connection.map_news)
-            nodes.learn(news, set(map(_parse, news.addresses)))
+            nodes.learn(news, set(map(parse_address, news.addresses)))
         nodes.keep(connection)
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             thread.last, thread.failed = connection, None
@@ -127,14 +146,3 @@ def _decode(status: int, answer: memoryview, request: Request[Any]) -> tuple[Any
         return wire.decode(answer, request.answer if status == HTTPStatus.OK else Failure)
     except InvalidInput:
         raise ForeignReply(status) from None
-
-
-def _parse(host: str) -> Address:
-    try:
-        parts = urlsplit(f"//{host.strip()}")
-        if parts.hostname and not parts.path:
-            parts.hostname.encode("idna")  # as the socket will
-            return parts.hostname, parts.port or DEFAULT_PORT
-    except ValueError:
-        pass
-    raise InvalidInput(f"{host!r} is not a host:port")

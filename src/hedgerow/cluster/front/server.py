@@ -11,6 +11,7 @@ from http import HTTPStatus
 from time import monotonic
 from typing import Any, NamedTuple
 
+from msgspec import structs
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import hedgerow.service.handlers  # noqa: F401
@@ -32,6 +33,7 @@ from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
 from hedgerow.cluster.front.map_news import Herald
 from hedgerow.cluster.front.metrics import FrontMetrics
+from hedgerow.cluster.front.ranges import Planner, RangeServer, Seals
 from hedgerow.cluster.front.slow_log import SlowLog, Visit
 from hedgerow.cluster.front.transfers import Transfers
 from hedgerow.cluster.home.enrich import ClusterCoordinator
@@ -47,7 +49,9 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
+from hedgerow.format.payloads import APART
 from hedgerow.service import messages, wire
+from hedgerow.service.ranges import PLANNABLE, ReadRanges
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
 from hedgerow.storage.copies import NotingLosses
@@ -84,7 +88,7 @@ _OTHER = _Route("other")
 _PLAIN = _Route("other")
 _ROUTES = {
     wire.PATH + name: _Route(name, kind, issubclass(kind, messages.Operation))
-    for name, kind in REQUESTS.items()
+    for name, kind in (REQUESTS | {ReadRanges.__name__: ReadRanges}).items()
 } | {_STATUS_PATH: _Route(messages.Status.__name__), **dict.fromkeys(_PLAIN_PATHS, _PLAIN)}
 _MAY_LEAVE_A_MARK = messages.Protect, messages.CreateRef
 
@@ -110,6 +114,8 @@ class Front:
         self._cluster = cluster
         self._me = me
         self._secrets = Secrets(cluster.secrets)
+        seals = Seals(self._secrets.peer_secret)
+        self._planner, self._ranges = Planner(peers.live, seals), RangeServer(peers.live, seals)
         self._survey = Survey(cluster, peers)
         self._surveying: asyncio.Task[str | None] | None = None
         self._past: Past | None = None
@@ -340,6 +346,12 @@ class Front:
         caller_waits.set(http.client_waits)
         if request_class == "scan":
             await pace.give_way()
+            if isinstance(request, ReadRanges):
+                return await self._ranges.serve(self._ready().objects, caller.token, request)
+        if takes_plan := kind in PLANNABLE and request.takes_plan:
+            request = structs.replace(
+                request, takes_plan=not self._cluster.s3
+            )  # No node holds a bucket's objects.
         here = partial(serve, self.engine or self._ready(), self._coordinator, caller, request, data)
         hunger = (
             Appetite(visit, place.weight, gates, request_class) if request_class in appetite.CLASSES else None
@@ -363,6 +375,8 @@ class Front:
             await identity.stamp(engine.refs, engine.objects, engine.store)
         if table is None:
             return [wire.encode(answer, None)]
+        if takes_plan and APART in table.column_names:
+            table = await offload(256 * len(table), self._planner.planned, caller.token, table)
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
 
     async def _receive(

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from typing import TypeAlias
 
-import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.data import _pages
@@ -19,7 +18,6 @@ from hedgerow.util.tasks import map_eagerly, offload
 from hedgerow.values.layout import TOO_LARGE
 
 _BATCHES_AT_ONCE = 8
-_MOST_BYTES = 2**31 - 1
 
 _Wanted: TypeAlias = tuple[int, int, int, int, bytes]
 """Where a chunk starts and stops in its object, its checksum, where it goes, and the object."""
@@ -38,21 +36,13 @@ async def load(objects: Objects, inline: pa.Array, apart: pa.Array) -> pa.Array:
             wanted.append((offset, offset + size, checksum, size_bytes, name))
             size_bytes += size
         ends.append(size_bytes)
-    if size_bytes + inline.buffers()[2].size > _MOST_BYTES:
+    if size_bytes + inline.buffers()[2].size > payloads.MOST_COLUMN_BYTES:
         raise InvalidInput(TOO_LARGE)
     await wait_for(size_bytes)
     data = pa.allocate_buffer(size_bytes)
     await _fill(objects, memoryview(data).cast("B"), wanted)
-    bounds, validity = np.array(ends, np.int32), None
-    if apart.null_count:
-        is_valid = apart.is_valid()
-        bounds, validity = bounds[np.append(0, np.cumsum(np.asarray(is_valid)))], is_valid.buffers()[1]
-    loaded = pa.Array.from_buffers(pa.binary(), len(apart), [validity, pa.py_buffer(bounds), data])
-    if inline.null_count == len(inline):
-        return loaded
-    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
-
-    return await offload(size_bytes, pc.coalesce, loaded, inline)
+    copied_bytes = size_bytes if inline.null_count < len(inline) else 0
+    return await offload(copied_bytes, payloads.joined, inline, apart, ends, data)
 
 
 async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> None:

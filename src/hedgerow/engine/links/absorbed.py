@@ -32,20 +32,28 @@ from hedgerow.storage.objects import Lost, Objects
 from hedgerow.util.tasks import map_limited
 
 SET_ASIDE = "damaged-audio"
+_LEAST_PLACED_BYTES = 512 << 10
 
 _Unreadable: TypeAlias = Callable[[Objects, Collection[str]], Awaitable[Mapping[str, Copies]]]
 
 
-async def take(engine: Engine, addresses: I64, types: Types) -> dict[str, pa.Array]:
-    return await gather(engine, Runs.of(addresses), len(addresses), types)
+async def take(engine: Engine, addresses: I64, types: Types, as_places: bool = False) -> dict[str, pa.Array]:
+    return await gather(engine, Runs.of(addresses), len(addresses), types, as_places)
 
 
-async def gather(engine: Engine, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
-    """`Segments.gather`, with the column `LINK` too if some payloads are for the reader to fetch."""
+async def gather(
+    engine: Engine, runs: Runs, count: int, types: Types, as_places: bool = False
+) -> dict[str, pa.Array]:
+    """`Segments.gather`, with the column `LINK` too if some payloads are for the reader to fetch.
+
+    With `as_places`, the column `APART` stands for the payloads that lie apart, if they are worth further requests.
+    """
     found = await engine.segments.gather_stored(runs, count, types)
     if (apart := found.pop(APART, None)) is None:
         return found
     linked = links.among(apart)
+    if as_places and not linked and _are_worth_requests(apart):
+        return found | {APART: apart}
     own = payloads.without(apart, linked) if linked else apart
     found["payload"] = await engine.segments.payloads({"payload": found["payload"], APART: own})
     if not linked:
@@ -62,6 +70,10 @@ async def gather(engine: Engine, runs: Runs, count: int, types: Types) -> dict[s
     if left := {at: link for at, link in linked.items() if not rows[at]}:
         found[LINK] = await _unread(engine, runs.expanded(count), left)
     return found
+
+
+def _are_worth_requests(apart: pa.Array) -> bool:
+    return len(apart) - apart.null_count > 1 and bool(payloads.sizes(apart).sum() >= _LEAST_PLACED_BYTES)
 
 
 async def links_at(engine: Engine, addresses: I64) -> dict[int, bytes]:

@@ -76,10 +76,12 @@ async def row_sizes(engine: Engine, version: Version, addresses: I64, columns: l
     return sizes + await selection.key_bytes(engine, keys, len(addresses)) + selection.fixed_bytes(schema)
 
 
-async def read_rows(engine: Engine, version: Version, addresses: I64, columns: list[str]) -> pa.Table:
+async def read_rows(
+    engine: Engine, version: Version, addresses: I64, columns: list[str], as_places: bool = False
+) -> pa.Table:
     schema, rows = selection.select(version, columns), RowSet.of(addresses)
     keys = await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, addresses, np.ones_like(addresses))
-    found = await absorbed.take(engine, addresses, selection.row_types(schema))
+    found = await absorbed.take(engine, addresses, selection.row_types(schema), as_places)
     found |= await selection.read_keys(engine, keys, rows, bundled=False)
     return selection.as_table(found, schema)

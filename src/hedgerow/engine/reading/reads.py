@@ -99,8 +99,10 @@ async def pieces(
     ]
 
 
-async def read(engine: Engine, version: Version, wanted: Sequence[Piece], columns: list[str]) -> pa.Table:
-    """These ascending pieces as one batch, in canonical form."""
+async def read(
+    engine: Engine, version: Version, wanted: Sequence[Piece], columns: list[str], as_places: bool = False
+) -> pa.Table:
+    """These ascending pieces as one batch, in canonical form. `absorbed.gather` explains `as_places`."""
     schema = select(version, columns)
     starts, stops = await ranges_of(version, wanted)
     counts, row_types = stops - starts, selection.row_types(schema)
@@ -108,19 +110,23 @@ async def read(engine: Engine, version: Version, wanted: Sequence[Piece], column
     keys = [] if rows is None else await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, starts, counts)
     ends = counts.cumsum()
-    found = await absorbed.gather(engine, Runs(ends - counts, starts, counts), int(ends[-1]), row_types)
+    found = await absorbed.gather(
+        engine, Runs(ends - counts, starts, counts), int(ends[-1]), row_types, as_places
+    )
     if rows is not None:
         found |= await selection.read_keys(engine, keys, rows, bundled=True)
     return selection.as_table(found, schema)
 
 
-async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: list[str]) -> pa.Table:
+async def get(
+    engine: Engine, version: Version, ids: pa.ChunkedArray, columns: list[str], as_places: bool = False
+) -> pa.Table:
     """The rows of these ids: all of them, or as many of the first as make a large answer."""
     schema = select(version, columns)
     checked = checked_ids(values.canonical(ids))
     addresses, back = _sorted(await _locate(engine, version, checked))
     stored = schema if "id" in columns else schema.append(pa.field("id", pa.string()))
-    count, found = await _answer(engine, version, addresses, back, stored, False, _ANSWER_BYTES)
+    count, found = await _answer(engine, version, addresses, back, stored, False, _ANSWER_BYTES, as_places)
     if not found["id"].equals(checked.slice(0, count)):
         numbers = distinct(addresses >> POSITION_BITS).tolist()
         await index_check.mend(engine, engine.index.copies(), await engine.segments.entries(numbers))
@@ -136,7 +142,9 @@ async def take(engine: Engine, version: Version, addresses: I64, schema: pa.Sche
     return found | await selection.read_keys(engine, keys, rows, bundled=True)
 
 
-async def at_positions(engine: Engine, version: Version, positions: I64, columns: list[str]) -> pa.Table:
+async def at_positions(
+    engine: Engine, version: Version, positions: I64, columns: list[str], as_places: bool = False
+) -> pa.Table:
     """The rows at these positions of the scan order: all of them, or as many of the first as make a large answer."""
     schema = select(version, columns)
     if (
@@ -146,7 +154,7 @@ async def at_positions(engine: Engine, version: Version, positions: I64, columns
         raise InvalidInput(f"a read takes 1 to {MAX_READ_ROWS:,} positions below {version.manifest.rows:,}")
     positions, back = _sorted(positions)
     addresses = await addresses_at(version, positions)
-    _, found = await _answer(engine, version, addresses, back, schema, back is None, _PIECE_BYTES)
+    _, found = await _answer(engine, version, addresses, back, schema, back is None, _PIECE_BYTES, as_places)
     return selection.as_table(found, schema)
 
 
@@ -253,6 +261,7 @@ async def _answer(
     schema: pa.Schema,
     bundled: bool,
     most_bytes: int,
+    as_places: bool,
 ) -> tuple[int, dict[str, pa.Array]]:
     """Read `addresses[back]` as far as one answer goes. Returns how many rows that is, and their columns."""
     row_types = selection.row_types(schema)
@@ -262,7 +271,7 @@ async def _answer(
 
     async def first(fewer: int) -> tuple[int, dict[str, pa.Array]]:
         wanted = addresses[:fewer] if back is None else addresses[back[:fewer]]
-        return await _answer(engine, version, *_sorted(wanted), schema, bundled, most_bytes)
+        return await _answer(engine, version, *_sorted(wanted), schema, bundled, most_bytes, as_places)
 
     for closely in (False, True) if count > 1 else ():
         sizes = await selection.varying_bytes(engine, addresses, row_types, closely)
@@ -273,7 +282,9 @@ async def _answer(
         if closely:
             return await first(fit)
     try:
-        found = await absorbed.take(engine, addresses if back is None else addresses[back], row_types)
+        found = await absorbed.take(
+            engine, addresses if back is None else addresses[back], row_types, as_places
+        )
         if rows is not None:
             found |= await selection.read_keys(engine, keys, rows, bundled, back)
     except InvalidInput:  # Too large for one array: the sizes of values that share a page are only estimates.

@@ -15,6 +15,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
 from hedgerow.format.links import LINK, UNREAD
+from hedgerow.format.payloads import APART
 from hedgerow.util.tasks import map_eagerly
 
 _MAX_READ_BYTES = 9 << 28
@@ -162,4 +163,6 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], starts
 def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
     if LINK in columns:
         schema = schema.append(pa.field(LINK, UNREAD))
+    if APART in columns:
+        schema = schema.append(pa.field(APART, pa.binary()))
     return pa.Table.from_arrays([columns[name] for name in schema.names], schema=schema)

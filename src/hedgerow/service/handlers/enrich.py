@@ -110,7 +110,7 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[protocol.Gap
         fitting = max(int(sizes.cumsum().searchsorted(request.most_bytes, "right")), 1)
         if fitting < len(addresses):
             addresses, rest = addresses[:fitting], protocol.Samples.of(addresses[fitting:])
-    found = await _columns(engine, version, addresses, request.columns)
+    found = await _columns(engine, version, addresses, request.columns, request.takes_plan)
     found[protocol.READY] = await have_keys(engine, version, job.inputs, addresses)
     return protocol.Gaps(ref.head, version.manifest.removals, rest), pa.table(found)
 
@@ -175,7 +175,11 @@ def _present(version: Version, names: list[str]) -> list[str]:
     return [name for name in names if name == "id" or version.type(name) is not None]
 
 
-async def _columns(engine: Engine, version: Version, addresses: I64, names: list[str]) -> dict[str, Any]:
+async def _columns(
+    engine: Engine, version: Version, addresses: I64, names: list[str], as_places: bool = False
+) -> dict[str, Any]:
     names = _present(version, names)
-    rows = await read_rows(engine, version, addresses, names) if names and len(addresses) else pa.table({})
+    if not (names and len(addresses)):
+        return {protocol.ADDRESS: addresses}
+    rows = await read_rows(engine, version, addresses, names, as_places)
     return {**dict(zip(rows.column_names, rows.columns, strict=True)), protocol.ADDRESS: addresses}

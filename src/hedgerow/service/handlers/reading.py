@@ -21,6 +21,7 @@ from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format.links import LINK
+from hedgerow.format.payloads import APART
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
@@ -92,15 +93,15 @@ async def list_pieces(engine: Engine, request: messages.ListPieces) -> list[read
 @handler
 async def read(engine: Engine, request: messages.Read) -> _Rows:
     pieces = [reads.Piece(*piece) for piece in request.pieces]
-    table = await reads.read(engine, await version_at(engine, request.commit), pieces, request.columns)
+    version = await version_at(engine, request.commit)
+    table = await reads.read(engine, version, pieces, request.columns, request.takes_plan)
     return _answer(table, request.thin)
 
 
 @handler
 async def get(engine: Engine, request: messages.Get, data: pa.Table) -> pa.Table:
-    return await reads.get(
-        engine, await version_at(engine, request.commit), await column_of(data, "id"), request.columns
-    )
+    version = await version_at(engine, request.commit)
+    return await reads.get(engine, version, await column_of(data, "id"), request.columns, request.takes_plan)
 
 
 @handler
@@ -109,7 +110,9 @@ async def take(engine: Engine, request: messages.Take, data: pa.Table) -> _Rows:
     if positions.type != pa.int64() or positions.null_count:
         raise InvalidInput(f"positions must be int64 without nulls, not {positions.type}")
     version = await version_at(engine, request.commit)
-    table = await reads.at_positions(engine, version, positions.to_numpy(), request.columns)
+    table = await reads.at_positions(
+        engine, version, positions.to_numpy(), request.columns, request.takes_plan
+    )
     return _answer(table, request.thin)
 
 
@@ -143,7 +146,7 @@ async def missing_among(engine: Engine, request: messages.MissingAmong, data: pa
 
 
 def _answer(table: pa.Table, thin: bool) -> _Rows:
-    return values.thin(table) if thin and LINK not in table.column_names else (None, table)
+    return values.thin(table) if thin and {LINK, APART}.isdisjoint(table.column_names) else (None, table)
 
 
 @asynccontextmanager

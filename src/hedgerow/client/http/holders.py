@@ -1,0 +1,203 @@
+"""Carries out a read plan: asks all the holders of its chunks at once, and checks each chunk.
+
+A range whose holder is down goes to another, which decodes it. Whatever else goes wrong is left to a front.
+"""
+
+import asyncio
+import os
+import random
+import threading
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cache, lru_cache
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+from xxhash import xxh3_64_intdigest
+
+from hedgerow.client.http.connection import parse_address
+from hedgerow.client.http.nodes import Node, Nodes
+from hedgerow.client.http.range_connection import RangeConnection
+from hedgerow.errors import HedgerowError, Unavailable
+from hedgerow.format import payloads
+from hedgerow.service import wire
+from hedgerow.service.ranges import ASK, HOLDERS, PLAN, TERMS, Holders
+from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
+
+_REQUEST_BYTES = 4 << 20
+"""A holder's ranges are divided into requests of about this much."""
+_REQUEST_ASKS = 4096
+_CONNECTIONS = 2
+"""To each holder. It works on one request while the answer to the other is read."""
+_ROUNDS = 4
+_CUTS_KNOWN = 50_000
+
+
+class _Wanted(NamedTuple):
+    """A range of a chunk's object."""
+
+    name: bytes
+    grant: bytes
+    row: Sequence[int]
+    offset: int
+    room: memoryview
+
+
+class _Ask(NamedTuple):
+    wanted: _Wanted
+    packed: bytes
+
+
+class _Line:
+    """The connections to one holder."""
+
+    def __init__(self) -> None:
+        self.turns = asyncio.Semaphore(_CONNECTIONS)
+        self.idle: list[RangeConnection] = []
+
+
+class PlanReader:
+    """All the threads and tokens of a process share it. Only the loop's thread touches the connections."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self._lines: defaultdict[Node, _Line] = defaultdict(_Line)
+        self._cuts: dict[bytes, Cut] = {}
+        """Of the objects that proved not to be cut as a full part is."""
+
+    def filled(self, table: pa.Table, token: str, deadline: float) -> pa.Table | None:
+        """The table with its payloads and no plan, or None if a front must read it."""
+        holders = _holders(table.schema.field(PLAN).metadata[HOLDERS])
+        unpack, chunks, ends = holders.record().iter_unpack, [], [size_bytes := 0]
+        for plan in (plans := table[PLAN].combine_chunks()).drop_null().to_pylist():
+            for grant, checksum, *row in unpack(plan):
+                name, offset, size, _ = TERMS.unpack_from(grant)
+                chunks.append((name, grant, row, offset, size_bytes, size_bytes + size, checksum))
+                size_bytes += size
+            ends.append(size_bytes)
+        inline = table["payload"].combine_chunks()
+        if size_bytes + inline.nbytes > payloads.MOST_COLUMN_BYTES:
+            return None
+        room = wire.allocate(size_bytes)
+        wanted = [_Wanted(*chunk[:4], room[chunk[4] : chunk[5]]) for chunk in chunks]
+        if not self._fill(wanted, holders, token, deadline):
+            return None
+        if any(xxh3_64_intdigest(it.room) != chunk[6] for it, chunk in zip(wanted, chunks, strict=True)):
+            return None
+        column = payloads.joined(inline, plans, ends, pa.py_buffer(room))
+        at = table.schema.get_field_index("payload")
+        return table.set_column(at, table.field(at), column).drop_columns(PLAN)
+
+    def _fill(self, wanted: list[_Wanted], holders: Holders, token: str, deadline: float) -> bool:
+        try:
+            work = asyncio.run_coroutine_threadsafe(self._rounds(wanted, holders, token, deadline), _loop())
+        except RuntimeError:  # No thread can be started, as when the interpreter is ending.
+            return False
+        try:
+            return work.result()
+        finally:
+            work.cancel()
+
+    async def _rounds(self, wanted: list[_Wanted], holders: Holders, token: str, deadline: float) -> bool:
+        known = [self._nodes.all.get(parse_address(it)) for it in holders.addresses]
+        refused: set[Node] = set()
+        for turn in range(_ROUNDS):
+            usable = [it if it and not it.is_down and it not in refused else None for it in known]
+            if not (shares := self._divide(wanted, usable, holders.k, is_last=turn == _ROUNDS - 1)):
+                return False
+            asking = [self._ask(node, asks, token, deadline, refused) for node, asks in _requests(shares)]
+            lefts = await asyncio.gather(*asking)
+            if None in lefts:
+                return False
+            if not (wanted := [each for left in lefts for each in left or ()]):
+                return True
+        return False
+
+    def _divide(
+        self, wanted: list[_Wanted], usable: list[Node | None], k: int, is_last: bool
+    ) -> dict[Node, list[_Ask]] | None:
+        """Each holder's ranges, or None if no holder of some object can be reached."""
+        shares: dict[Node, list[_Ask]] = defaultdict(list)
+        usual, luck = Cut(FULL_BYTES, k), random.getrandbits(16)
+        usual_piece = usual.piece_bytes
+        for name, grant, row, offset, room in wanted:
+            cut = self._cuts.get(name, usual)
+            piece = usual_piece if cut is usual else cut.piece_bytes
+            while room:
+                number, start = divmod(offset, piece)
+                part, room = room[: piece - start], room[piece - start :]
+                if not (node := usable[row[number]] if number < min(cut.k, len(row)) > 1 else None):
+                    # Each has a fragment to decode from. The first three have any whole copy.
+                    others = [it for at in row[: 3 if cut.k == 1 else None] if (it := usable[at])]
+                    if not (others := others or [it for at in row if (it := usable[at])]):
+                        return None
+                    node = others[luck % len(others)]
+                packed = ASK.pack(grant, offset, len(part), 0 if is_last else piece)
+                shares[node].append(_Ask(_Wanted(name, grant, row, offset, part), packed))
+                offset += len(part)
+        return shares
+
+    async def _ask(
+        self, node: Node, asks: list[_Ask], token: str, deadline: float, refused: set[Node]
+    ) -> list[_Wanted] | None:
+        """Returns what must be asked again, or None if only a front can help."""
+        line, wanted = self._lines[node], [ask.wanted for ask in asks]
+        async with line.turns:
+            if node.is_down:
+                return wanted
+            line.idle = [it for it in line.idle if it.is_open]
+            connection = line.idle.pop() if line.idle else RangeConnection(node)
+            packed = b"".join([ask.packed for ask in asks])
+            try:
+                misdirected = await connection.read(token, packed, [it.room for it in wanted], deadline)
+            except OSError as error:
+                self._nodes.note_failure(node, error)
+                return wanted
+            except Unavailable:
+                refused.add(node)
+                return wanted
+            except HedgerowError:
+                return None
+            line.idle.append(connection)
+        if len(self._cuts) > _CUTS_KNOWN:
+            self._cuts.clear()
+        self._cuts.update((wanted[at].name, Cut(size_bytes, k)) for at, size_bytes, k in misdirected)
+        return [wanted[each.at] for each in misdirected]
+
+
+def _requests(shares: dict[Node, list[_Ask]]) -> Iterator[tuple[Node, list[_Ask]]]:
+    for node, asks in shares.items():
+        first = size_bytes = 0
+        for at, ask in enumerate(asks, 1):
+            size_bytes += len(ask.wanted.room)
+            if size_bytes >= _REQUEST_BYTES or at - first == _REQUEST_ASKS or at == len(asks):
+                yield node, asks[first:at]
+                first, size_bytes = at, 0
+
+
+@lru_cache(16)
+def _holders(encoded: bytes) -> Holders:
+    return msgspec.msgpack.decode(encoded, type=Holders)
+
+
+@cache
+def reader_of(nodes: Nodes) -> PlanReader:
+    return PlanReader(nodes)
+
+
+_loops: dict[int, asyncio.AbstractEventLoop] = {}
+
+
+def _loop() -> asyncio.AbstractEventLoop:
+    """That of this process. A forked child keeps its parent's unused, since closing it would disturb the parent."""
+    if not (loop := _loops.get(pid := os.getpid())):
+        if (loop := _loops.setdefault(pid, new := asyncio.SelectorEventLoop())) is not new:
+            new.close()
+            return loop
+        try:
+            threading.Thread(target=loop.run_forever, name="hedgerow-holders", daemon=True).start()
+        except RuntimeError:
+            _loops.pop(pid).close()
+            raise
+    return loop

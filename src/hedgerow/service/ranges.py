@@ -1,0 +1,69 @@
+"""How a client reads large payloads from the nodes that hold them. See `journal/reading-from-holders.md`.
+
+A front answers a read with a *read plan* in the place of those payloads: the column `PLAN`, which has a record for each
+chunk. The client then asks each holder for its ranges, and checks every chunk.
+"""
+
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from hedgerow.api.costs import NAMES_BYTES, Cost
+from hedgerow.api.request import Request
+from hedgerow.enrich.protocol import ReadGaps
+from hedgerow.service.messages import Get, Read, Take
+
+PLANNABLE = Get, Read, ReadGaps, Take
+"""The requests that have `takes_plan`."""
+PLAN = "payload\tplan"
+"""No name of a user's has a tab. The field's metadata has the `Holders`, under `HOLDERS`."""
+HOLDERS = b"holders"
+TERMS = struct.Struct("<24sIIQ")
+"""A chunk's object, offset and size, and until when it may be read, in Unix seconds."""
+SEAL_BYTES = 16
+GRANT_BYTES = TERMS.size + SEAL_BYTES
+"""A *grant* is the terms and then their seal, which holds for one token."""
+ASK = struct.Struct(f"<{GRANT_BYTES}sIII")
+"""A grant, the offset and length of a range in its chunk's object, and the piece size by which the holder was chosen.
+
+A piece size of 0 asks for the range whoever has it.
+"""
+MOST_BYTES = 16 << 20
+"""Of the ranges of one request."""
+
+
+class Holders(msgspec.Struct, frozen=True):
+    addresses: list[str]
+    width: int
+    """How many of them each chunk lists."""
+    k: int
+    """That of a full part."""
+
+    def record(self) -> struct.Struct:
+        """A chunk's grant, its checksum, and the index in `addresses` of the holder of each fragment."""
+        return struct.Struct(f"<{GRANT_BYTES}sQ{self.width}H")
+
+
+class Misdirected(NamedTuple):
+    """An ask that was left out, since its object is cut otherwise than the client took it to be."""
+
+    at: int
+    size_bytes: int
+    k: int
+
+
+class ReadRanges(Request[list[Misdirected]], frozen=True):
+    """The answer's message is followed at once by the bytes of all the other asks, in order and unchecked."""
+
+    answer = list[Misdirected]
+    cost = Cost("scan", NAMES_BYTES)
+    asks: bytes
+
+    def each(self) -> Iterator[tuple[bytes, int, int, int]]:
+        return ASK.iter_unpack(memoryview(self.asks)[: len(self.asks) - len(self.asks) % ASK.size])
+
+    @property
+    def answer_bytes(self) -> int:
+        return min(sum(ask[2] for ask in self.each()), MOST_BYTES)
