@@ -33,6 +33,20 @@ Bytecodes of an import's cycle, in lists of eight, in the functions that each ch
 
 The trunk's queue shares the leaner `Version` and `batch`. An attach finds its rows in one native pass.
 
+## The states of an attach's rows
+
+An attach needs the state of each row's segment. A busy trunk's root is new at every batch, so each leaf took its own way down the tree, and NumPy copied or sorted by leaf. Now one native pass takes them from the leaves where they lie, and the way down is shared by 64 leaves.
+For 10,000 scattered rows on a new root, in µs of CPU, twice each in turn:
+
+| segments in the log | before | after |
+| --- | --- | --- |
+| 12,000 | 216, 146 | **296, 256** |
+| 80,000 | 437, 253 | **507, 482** |
+| 1 million, or seven minutes at the peak | 5,146, 3,137 | 1,350, 1,121 |
+| 10 million | 27,641, 27,684 | 11,789, 5,690 |
+
+A young store pays about 0.1 ms for the two passes, the first of which finds the leaves. We kept one way for all sizes.
+
 ## What the plain path takes
 
 A fork's first write, of one segment, with columns that the branch has in just those types. It hands over to the general path before it stores anything, or with its segment if that has rivals or the swap fails. That costs one failed swap at most.

@@ -111,6 +111,64 @@ static PyObject *join_planes(PyObject *self, PyObject *args) {
     return result;
 }
 
+/* A version's tail as a hash table, and the leaves that were last taken from a dict. */
+#define RECENT_LEAVES 2048
+typedef struct { u64 after, state; } Entry; /* `after` is the number plus 1. */
+typedef struct { u64 after; const char *states; } Recent; /* `after` is the leaf's index plus 1. */
+typedef struct { Entry *tail; u64 lowest; int shift, leaf_bits; PyObject *leaves; Recent recent[RECENT_LEAVES]; } States;
+
+static inline Entry *entry_for(States *in, u64 number) {
+    u64 place = number * 0x9E3779B97F4A7C15 >> in->shift;
+    while (in->tail[place].after && in->tail[place].after != number + 1) place = (place + 1) & UINT64_MAX >> in->shift;
+    return in->tail + place;
+}
+
+static int read_tail(States *in, PyObject *tail) {
+    PyObject *number, *state;
+    for (in->shift = 60; UINT64_MAX >> in->shift < 8 * (u64)PyDict_GET_SIZE(tail);) in->shift--;
+    if (!(in->tail = PyMem_Calloc((UINT64_MAX >> in->shift) + 1, sizeof(Entry)))) return !!PyErr_NoMemory();
+    for (Py_ssize_t i = 0; !PyErr_Occurred() && PyDict_Next(tail, &i, &number, &state);) {
+        Entry entry = {PyLong_AsLongLong(number) + 1, PyLong_AsLongLong(state)};
+        *entry_for(in, entry.after - 1) = entry;
+        in->lowest = Py_MIN(in->lowest, entry.after - 1);
+    }
+    return !PyErr_Occurred();
+}
+
+static int recall_leaf(States *in, u64 index, Recent *recent) {
+    Words states = {NULL, 8, 1 << in->leaf_bits};
+    PyObject *key = PyLong_FromUnsignedLongLong(index), *leaf = key ? PyDict_SetDefault(in->leaves, key, Py_None) : NULL;
+    Py_XDECREF(key);
+    if (!leaf || (leaf != Py_None && !as_words(leaf, &states))) return 0;
+    *recent = (Recent){index + 1, states.first};
+    return (states.step == 8 && states.count == 1 << in->leaf_bits) || misfit();
+}
+
+static int find_states(States *in, Words numbers, u64 *restrict states) {
+    const u64 lowest = in->lowest, bits = in->leaf_bits;
+    for (size_t i = 0; i < numbers.count; i++) {
+        u64 number = at(numbers, i), index = number >> bits;
+        Recent *leaf = in->recent + index % RECENT_LEAVES;
+        Entry *found = number < lowest ? NULL : entry_for(in, number);
+        if (found && found->after) states[i] = found->state;
+        else if (leaf->after != index + 1 && !recall_leaf(in, index, leaf)) return 0;
+        else if (leaf->states) memcpy(states + i, leaf->states + 8 * (number - (index << bits)), 8);
+    }
+    return 1;
+}
+
+static PyObject *states_of(PyObject *self, PyObject *args) {
+    Words numbers;
+    PyObject *tail;
+    States in = {.lowest = UINT64_MAX};
+    if (!PyArg_ParseTuple(args, "O&O!O!i", as_words, &numbers, &PyDict_Type, &tail, &PyDict_Type, &in.leaves, &in.leaf_bits))
+        return NULL;
+    PyObject *result = read_tail(&in, tail) ? filled(numbers.count, 0) : NULL;
+    if (result && !find_states(&in, numbers, words_of(result))) Py_CLEAR(result);
+    PyMem_Free(in.tail);
+    return result;
+}
+
 static PyObject *note_held(PyObject *self, PyObject *args) {
     Words queries, addresses, states;
     Py_buffer rows, revisions;
@@ -129,7 +187,7 @@ static PyObject *note_held(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS},
-                                {"note_held", note_held, METH_VARARGS}, {NULL}};
+                                {"states_of", states_of, METH_VARARGS}, {"note_held", note_held, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scattered", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__scattered(void) { return PyModule_Create(&definition); }

@@ -18,5 +18,10 @@ def pick(
 def join_planes(planes: bytes, low: int, /) -> bytearray:
     """The rows, and then the segments' numbers, of a page of a bundle."""
 
+def states_of(
+    numbers: _Words, tail: dict[int, int], leaves: dict[int, _Words | None], leaf_bits: int, /
+) -> bytearray:
+    """Each segment's state, from the tail or else its leaf. A leaf that is lacking is added as None, and gives 0."""
+
 def note_held(queries: _Words, addresses: _Words, states: _Words, rows: _Words, revisions: _Words, /) -> bool:
     """Note each query's row and highest revision in the segments that are held whole. True if it met a masked one."""

@@ -3,7 +3,7 @@
 Nodes come from the caller's `Nodes`; nothing here does I/O.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import groupby
 from typing import NamedTuple, Protocol
 
@@ -46,6 +46,8 @@ class Nodes(Protocol):
 
     async def find_leaf(self, root: Pointer | None, index: int) -> OpenLeaf: ...
 
+    async def find_leaves(self, root: Pointer | None, indexes: Sequence[int]) -> list[OpenLeaf]: ...
+
     async def mask(self, pointer: Pointer) -> I64: ...
 
     async def note_node(self, pointer: Pointer) -> NoteNode: ...
@@ -61,10 +63,15 @@ def decode_leaf(leaf: Leaf) -> OpenLeaf:
 
 
 async def leaf_pointer(nodes: Nodes, root: Pointer | None, index: int) -> Pointer | None:
-    at = root
-    for level in reversed(range(HEIGHT)):
-        at = _child(await nodes.inner(at), index >> level * FANOUT_BITS & FANOUT_MASK)
-    return at
+    return _child(await lowest_inner(nodes, root, index >> FANOUT_BITS), index & FANOUT_MASK)
+
+
+async def lowest_inner(nodes: Nodes, root: Pointer | None, index: int) -> Inner:
+    """That of the leaves whose indexes start with these bits."""
+    node = await nodes.inner(root)
+    for level in reversed(range(HEIGHT - 1)):
+        node = await nodes.inner(_child(node, index >> level * FANOUT_BITS & FANOUT_MASK))
+    return node
 
 
 async def differing_leaves(

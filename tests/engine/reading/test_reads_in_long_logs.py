@@ -128,6 +128,9 @@ class Nodes(list):
         pointer = await tree.leaf_pointer(self, root, index)
         return tree.decode_leaf(self._at(pointer)) if pointer else tree.EMPTY_LEAF
 
+    async def find_leaves(self, root, indexes):
+        return [await self.find_leaf(root, index) for index in indexes]
+
     def _at(self, pointer):
         return self[int(pointer, 16)]
 

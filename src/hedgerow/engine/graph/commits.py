@@ -1,7 +1,9 @@
 """Reading and writing the commit graph."""
 
+from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
+from itertools import groupby
+from typing import NamedTuple, cast
 
 import msgspec
 
@@ -13,10 +15,11 @@ from hedgerow.format import masks, pack, tree
 from hedgerow.format.claims import I64
 from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, NoteNode, Pack, Pointer, StoredCommit
 from hedgerow.storage.objects import Bytes, is_intact, object_name
-from hedgerow.util.tasks import Cache
+from hedgerow.util.tasks import Cache, map_eagerly
 
 _DECODED_BYTES_PER_BYTE = 8
 _LEAF_POINTERS = 1024
+_READS_AT_ONCE = 8
 _VERSIONS = 256
 _VERSION_BYTES = 4096
 
@@ -125,6 +128,19 @@ class Commits:
             pointer = await tree.leaf_pointer(self, root, index) or ""
             self._leaf_pointers.put((root, index), pointer, 1)
         return self._leaves.get(pointer) or await self.leaf(pointer or None)
+
+    async def find_leaves(self, root: Pointer | None, indexes: Sequence[int]) -> list[tree.OpenLeaf]:
+        """For ascending indexes. A busy trunk's root is always new, so it goes down only once for each 64 leaves."""
+        groups = {group: list(own) for group, own in groupby(indexes, tree.FANOUT_BITS.__rrshift__)}
+        inners = await map_eagerly(partial(tree.lowest_inner, self, root), list(groups), _READS_AT_ONCE)
+        pointers = [
+            child[0] if (child := inner.children.get(index & tree.FANOUT_MASK)) else None
+            for inner, own in zip(inners, groups.values(), strict=True)
+            for index in own
+        ]
+        if all(leaves := list(map(self._leaves.get, pointers))):
+            return cast(list[tree.OpenLeaf], leaves)
+        return await map_eagerly(self.leaf, pointers, _READS_AT_ONCE)
 
     async def mask(self, pointer: Pointer) -> I64:
         if (cuts := self._masks.get(pointer)) is None:

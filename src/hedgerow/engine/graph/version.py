@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from itertools import repeat
 from operator import add
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, keys_by_producer
 from hedgerow.engine.graph.notebook import Notebook
-from hedgerow.format import masks, pack, tree
+from hedgerow.format import _scattered, masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
 from hedgerow.format.notes import Notes, from_text
@@ -25,8 +25,6 @@ from hedgerow.util.tasks import map_eagerly
 
 _FEW = 8
 """Up to this many states are quicker to look up one by one."""
-_NUMBERS_A_LEAF = 256
-"""From this many, copying the leaves into one table is quicker than sorting the numbers."""
 _decode_mask = lru_cache(256)(masks.decode)
 
 
@@ -111,21 +109,15 @@ class Version:
         wanted = numbers if isinstance(numbers, np.ndarray) else np.fromiter(numbers, np.int64)
         if len(wanted) <= _FEW:
             return np.array([await self.state(number) for number in wanted.tolist()], np.int64)
-        indexes = wanted >> tree.LEAF_BITS
-        if len(wanted) >= _NUMBERS_A_LEAF * len(counts := np.bincount(indexes)):
-            met = np.flatnonzero(counts).tolist()
-            table = np.empty((len(counts), 1 << tree.LEAF_BITS), np.int64)
-            for index, leaf in zip(met, await map_eagerly(self.leaf, met, 8), strict=True):
-                table[index] = leaf
-            return table.take(wanted)
-        found = np.empty(len(wanted), np.int64)
-
-        async def fill(group: tuple[int, I64]) -> None:
-            index, at = group
-            found[at] = (await self.leaf(index))[wanted[at] & tree.LEAF_MASK]
-
-        await map_eagerly(fill, grouped(indexes), 8)
-        return found
+        wanted = wanted.astype(np.int64, copy=False)
+        leaves: dict[int, Any] = {}
+        found = _scattered.states_of(wanted, self.manifest.states, leaves, tree.LEAF_BITS)
+        if leaves:
+            indexes = sorted(leaves.keys() - self.drafted.keys())
+            stored = dict(zip(indexes, await self.nodes.find_leaves(self.base.root, indexes), strict=True))
+            leaves = {index: (self.drafted.get(index) or stored[index]).states for index in leaves}
+            found = _scattered.states_of(wanted, self.manifest.states, leaves, tree.LEAF_BITS)
+        return np.frombuffer(found, np.int64)
 
     async def are_live(self, numbers: I64 | Iterable[int]) -> Mask:
         found: Mask = await self.states(numbers) & LIVE != 0
