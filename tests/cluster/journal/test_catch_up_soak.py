@@ -30,7 +30,7 @@ def trap(step):
 
 def after(owner, step):
     original = getattr(owner, step)
-    setattr(owner, step, lambda *args: (original(*args), trap(step))[0])
+    setattr(owner, step, lambda *args, **named: (original(*args, **named), trap(step))[0])
 
 if sys.orig_argv[-1] == "template":
     from hedgerow.cluster.node.folder import Folder
