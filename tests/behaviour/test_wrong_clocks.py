@@ -50,13 +50,15 @@ def test_a_fast_clock_hides_no_later_commit(store, clock):
     for at in range(3, 150):
         made.append(write(store, clock, START + at * MINUTE + YEAR * (at == 70), str(at)))
     clock.time += MINUTE
-    assert store.snapshot("main", at=before.time).id == before.id
+    with pytest.raises(InvalidInput, match="clocks disagreed"):  # The fast commit may have come before this.
+        store.snapshot("main", at=START + 2.5 * MINUTE)
     for clock.time in START + 150 * MINUTE, START + 2 * YEAR:
+        assert store.snapshot("main", at=before.time).id == before.id
         for at, commit in enumerate(made, 2):
             assert store.snapshot("main", at=commit.stamp).id == commit.id
-            if at > 2:
+            for disputed in (START + at * MINUTE, START + (at + 0.5) * MINUTE) if at > 2 else ():
                 with pytest.raises(InvalidInput, match="clocks disagreed"):
-                    store.snapshot("main", at=START + (at + 0.5) * MINUTE)
+                    store.snapshot("main", at=disputed)
 
 
 def test_nor_from_a_log_until_a_time(store, clock):

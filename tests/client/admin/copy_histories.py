@@ -1,7 +1,7 @@
 """Random work in three stores, with copies between them. Each copy and merge is held to four properties.
 
 - **Exact:** a copy succeeds with the pin's content, wherever it was stopped. Only relayed work is refused, for a pin
-  that it missed.
+  that it missed, and work in which the revert of a merge ended a withdrawal that a pin of both stores has.
 - **No leak:** no request to the receiver holds an id, payload or value that it lacks and the pin does not show.
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
   sender: the same conflicts, and the same content once those are settled. One store alone may refuse or leave out a
@@ -322,13 +322,18 @@ class History:
         name = self.rng.choice(unsent) if self.rng.random() < 0.25 else unsent[-1]
         sender, receiver = self.stores[at], self.stores[to]
         self.told.append(f"{at}: copy {name} to {to}")
+        refs = receiver.refs()
         try:
             with self.listening(receiver) as heard:
                 copied, pin = self.copy(sender, name, receiver), sender.snapshot(name)
         except hedgerow.HedgerowError as refusal:
-            if self.is_checked:
+            is_of_a_revert = "only the revert of a merge" in str(refusal)
+            if self.is_checked and is_of_a_revert:
+                assert receiver.refs() == refs, "exact"
+                self.require_a_reverted_merge(at, to, name, str(refusal))
+            elif self.is_checked:
                 self.require_a_gap(at, to, name, str(refusal))
-            self.tally["refused relays"] += 1
+            self.tally["refused reverts" if is_of_a_revert else "refused relays"] += 1
             return
         assert (copied.digest(), copied.schema, copied.keys()) == (pin.digest(), pin.schema, pin.keys()), (
             "exact"
@@ -413,6 +418,19 @@ class History:
         else:
             assert named <= {it for copy in copies for it in self.missed(at, copy)}, f"exact: {refusal}"
         assert name not in {each.name for each in self.stores[to].refs()}, "exact"
+
+    def require_a_reverted_merge(self, at, to, name, refusal):
+        """The refusal names such a revert, a pin of both stores that lacks it, and samples that only that pin withdraws."""
+        store, ids = self.stores[at], SECRET.findall(refusal)
+        [other] = [each for each in self.pins[at] if repr(each) in refusal]
+        [revert] = [each for each in store.log(name, merged=True) if each.id in refusal]
+        assert len(next(store.log(revert.reverted)).parents) == 2, f"exact: {refusal}"
+        assert revert.id not in {each.id for each in store.log(other, merged=True)}, f"exact: {refusal}"
+        heads = {store.snapshot(each).id for each in self.pins[at] if each in self.pins[to]}
+        assert ids and store.snapshot(other).id in heads, f"exact: {refusal}"
+        for id in ids:
+            assert is_withdrawn(store, other, id) and not is_withdrawn(store, name, id), f"exact: {refusal}"
+            assert origins(store, revert.parents[0], id) != origins(store, revert.id, id), f"exact: {refusal}"
 
     def require_arrival(self, at, to, name):
         bases = [each for each in self.earlier(at, name) if each in self.pins[to]]

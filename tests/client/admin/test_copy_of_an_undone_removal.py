@@ -1,10 +1,20 @@
 """An id whose only `remove` was reverted is free once its import is, in the receiver as in the sender."""
 
 from contextlib import nullcontext
+from itertools import product
 
 import pytest
 
 import hedgerow
+from tests.client.admin.copy_histories import content
+
+
+def require_refusal(sender, pin, receiver, revert):
+    refs = receiver.refs()
+    for as_stored in False, True:
+        with pytest.raises(hedgerow.InvalidInput, match=f"'v2'.* withdrawn 'a', .*{revert.id}.*restore=True"):
+            sender.copy(pin, receiver, as_stored=as_stored)
+        assert receiver.refs() == refs
 
 
 @pytest.mark.parametrize("is_sent_between", [True, False])
@@ -73,21 +83,22 @@ def test_the_revert_of_a_merge_ends_no_withdrawal_that_came_by_another_route(
     for name in "v0", "v1", "v2":
         lab.copy(name, laptop)
     laptop.create_branch("work", "v1")
-    laptop.revert(laptop.merge("v2", "work").id, "work")
+    revert = laptop.revert(laptop.merge("v2", "work").id, "work")
     if is_row_reverted:
         laptop.revert(next(laptop.log("v1", id="a")).id, "work")
     laptop.pin("work", "back")
-    laptop.copy("back", lab)
+    require_refusal(laptop, "back", lab, revert)
 
-    with nullcontext() if is_row_reverted else pytest.raises(hedgerow.Conflict, match="'a'"):
-        lab.merge("back", "main")
-    lab.merge("back", "main", prefer="into")
+    laptop.branch("work").remove(["a"])
+    laptop.pin("work", "mended"), laptop.copy("mended", lab)
+    lab.merge("mended", "main")
     with pytest.raises(hedgerow.Conflict, match="withdrawn"):
         main.import_rows({"id": ["a"], "n": [2]})
 
 
 @pytest.mark.parametrize("withdrawer", ["sender", "receiver"])
-def test_such_a_sample_conflicts_with_its_withdrawal_and_still_corrects_older_pins(tmp_path, withdrawer):
+@pytest.mark.parametrize("way_out", ["revert", "remove", "restore"])
+def test_each_way_out_merges_as_in_the_sender(tmp_path, withdrawer, way_out):
     lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
     (main := lab.create_branch("main")).import_rows({"id": ["a", "other"]})
     main.attach("p", {"id": ["a"], "k": ["old"]})
@@ -95,17 +106,47 @@ def test_such_a_sample_conflicts_with_its_withdrawal_and_still_corrects_older_pi
     here, there = (laptop, lab) if withdrawer == "sender" else (lab, laptop)
     here.create_branch("without", "v1").remove(["a"])
     here.pin("without", "v2"), here.copy("v2", there)
-    laptop.create_branch("work", "v1").attach("p", {"id": ["a"], "k": ["new"]}, replace=True)
-    laptop.revert(laptop.merge("v2", "work").id, "work")
-    laptop.pin("work", "back"), laptop.copy("back", lab)
+    (work := laptop.create_branch("work", "v1")).attach("p", {"id": ["a"], "k": ["new"]}, replace=True)
+    revert = laptop.revert(laptop.merge("v2", "work").id, "work")
+    laptop.pin("work", "refused")
+    require_refusal(laptop, "refused", lab, revert)
 
-    for store in laptop, lab:
-        store.create_branch("on-v2", "v2")
-        with pytest.raises(hedgerow.Conflict, match="'a'"):
-            store.merge("back", "on-v2")
-        store.create_branch("on-v1", "v1")
-        store.merge("back", "on-v1")
-        assert store.snapshot("on-v1").get(["a"])["p/k"].to_pylist() == ["new"]
+    laptop.revert(revert.id, "work") if way_out == "revert" else work.remove(["a"])
+    if way_out == "restore":
+        work.import_rows({"id": ["a"]}, restore=True)
+    laptop.pin("work", "back"), laptop.copy("back", lab)
+    for store, base in product((laptop, lab), ("v1", "v2")):
+        store.create_branch(f"on-{base}", base)
+        store.merge("back", f"on-{base}")
+        rows = content(store, f"on-{base}")
+        assert rows.get("a") == ({"id": "a", "p/k": "new"} if way_out == "restore" else None)
+
+
+def test_nor_does_it_end_one_though_the_sender_has_restored_another(tmp_path):
+    lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
+    (main := lab.create_branch("main")).import_rows({"id": ["a", "other"]})
+    lab.pin("main", "v1"), lab.copy("v1", laptop)
+    main.remove(["a"])
+    lab.pin("main", "v2"), lab.copy("v2", laptop)
+    (work := laptop.create_branch("work", "v1")).remove(["a"])
+    work.import_rows({"id": ["a"]}, restore=True)
+    revert = laptop.revert(laptop.merge("v2", "work", prefer="source").id, "work")
+    laptop.pin("work", "back")
+    require_refusal(laptop, "back", lab, revert)
+
+
+def test_the_revert_of_a_forks_merge_travels_after_a_pin_that_has_the_merge(tmp_path):
+    lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
+    lab.create_branch("main").import_rows({"id": ["a", "other"]})
+    lab.pin("main", "v0"), lab.copy("v0", laptop)
+    lab.create_branch("job", "main").remove(["a"])
+    merge = lab.merge("job", "main")
+    lab.pin("main", "v1"), lab.copy("v1", laptop)
+    lab.revert(merge.id, "main")
+    lab.pin("main", "v2"), lab.copy("v2", laptop)
+    laptop.create_branch("work", "v1")
+    laptop.merge("v2", "work")
+    assert "a" in content(laptop, "work")
 
 
 def test_nor_does_it_end_one_by_way_of_a_pin_that_has_the_merge(tmp_path):
@@ -117,7 +158,6 @@ def test_nor_does_it_end_one_by_way_of_a_pin_that_has_the_merge(tmp_path):
     laptop.create_branch("work", "v1")
     merge = laptop.merge("v2", "work")
     laptop.pin("work", "merged"), laptop.copy("merged", lab)
-    laptop.revert(merge.id, "work")
-    laptop.pin("work", "back"), laptop.copy("back", lab)
-    with pytest.raises(hedgerow.Conflict, match="'a'"):
-        lab.merge("back", "main")
+    revert = laptop.revert(merge.id, "work")
+    laptop.pin("work", "back")
+    require_refusal(laptop, "back", lab, revert)

@@ -25,7 +25,7 @@ def test_in_folders(tmp_path, seed):
     run(History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, types=seed % 2))
 
 
-@pytest.mark.parametrize("seed", sorted({*SEEDS[:2], 10002, 10024, 10036, 10057, 10092}))
+@pytest.mark.parametrize("seed", sorted({*SEEDS[:2], 10002, 10024, 10036, 10057, 10074, 10092, 11012, 11021}))
 def test_with_reverted_merges(tmp_path, seed):
     run(RevertedMerges([hedgerow.connect(tmp_path / at) for at in PLACES], seed))
 

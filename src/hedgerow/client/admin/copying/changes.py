@@ -71,17 +71,10 @@ class Base(NamedTuple):
     """Of the dropped samples: the rows (under "") and values that the pin has had, and replaced or detached."""
     freed: Ids
     """Those of the removed whose withdrawals the sender had, and has reverted."""
-    freed_apart: Ids
-    """Those of the dropped whose withdrawals only the revert of a merge ended, which does not speak for this twin."""
 
     @classmethod
-    def of(
-        cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot, shared_pins: list[str]
-    ) -> "Base":
-        """Neither store is asked about an id that only the other has, unless the pin shows it.
-
-        A withdrawal that the copy ends, it ends for all the `shared_pins`. So each of them has a say.
-        """
+    def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":
+        """Neither store is asked about an id that only the other has, unless the pin shows it."""
         changes = Changes.between(source, ours.id, pin.id)
         here, there = removed(ours), removed(theirs)
         returning = changes.added & there
@@ -103,13 +96,7 @@ class Base(NamedTuple):
         replaced = replaced_since(source, ours, pin, (dropped & changes.earlier) - changes.lost)
         shared = (there & here) - dropped
         freed = known(pin, withdrawn(ours, shared - withdrawn(pin, shared, or_restored=True)))
-        apart = NONE
-        for other in shared_pins if freed else ():
-            apart |= pasts.freed_apart(
-                source, other, pin.id, withdrawn(source.snapshot(other), freed - apart)
-            )
-        dropped |= apart
-        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed - dropped, apart)
+        return cls(ours, theirs, changes, dropped, there - dropped, replaced, freed)
 
 
 def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dict[str, Ids]:

@@ -66,7 +66,6 @@ class LaterCopy:
         self._take_back(_union(base.changes.changed for base in self._bases))
         self._take_away(self._work)
         self._undo_again()
-        self._clear_freed_apart()
         rows = _union(base.changes.written | base.dropped for base in self._bases)
         self._write_rows(rows, self._work)
         for base in self._bases:
@@ -183,11 +182,6 @@ class LaterCopy:
                 writer.put(rows)
             self._done += len(rows)
         return bool(differing)
-
-    def _clear_freed_apart(self) -> None:
-        """Such a row from an older twin would give way to its withdrawal. Written anew, it conflicts with that."""
-        ids = shown(self._pin, _union(base.freed_apart for base in self._bases))
-        self._work.remove(shown(self._work.head(), ids), withdraws=False)
 
     def _put_in_order(self) -> None:
         """From the first row that is out of place, all are stored again. That changes no cell."""

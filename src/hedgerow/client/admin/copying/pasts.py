@@ -8,10 +8,9 @@ import pyarrow as pa
 
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.admin.copying.ids import NONE, Ids, known, withdrawn
+from hedgerow.client.admin.copying.ids import NONE, Ids, known
 from hedgerow.client.admin.copying.twins import Twin
 from hedgerow.client.store import Store
-from hedgerow.errors import NotFound
 
 
 class Past:
@@ -44,13 +43,11 @@ def filtered_from(store: Store, head: str) -> list[Commit]:
     return found
 
 
-def bases(
-    source: Store, pin: str, target: Store, twins: Collection[Twin], is_used_whole: Callable[[Twin], bool]
-) -> Iterator[Twin]:
+def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> Iterator[Twin]:
     """The twins that are ancestors of the pin, or subsets of one, newest first. None that a newer one holds is needed.
 
     Only a twin that reaches the pin through no subset but the pin's own can stand for another, since any other may
-    have samples dropped which the older one brings by another way. Nor can one that is not used whole.
+    have samples dropped which the older one brings by another way.
     """
     past, whole = Past(source, pin), Past(source, filtered_from(source, pin)[-1].id, past_subsets=False)
     commits = {ours: filtered_from(source, ours) for ours in {twin.ours for twin in twins}}
@@ -63,7 +60,7 @@ def bases(
             continue
         if any(map(past.has, commits[twin.ours])):
             yield twin
-            if any(map(whole.has, commits[twin.ours])) and is_used_whole(twin):
+            if any(map(whole.has, commits[twin.ours])):
                 holders.append(Past(target, twin.theirs, past_subsets=False))
 
 
@@ -106,32 +103,17 @@ def _ways(store: Store, pin: str, ids: Ids, is_end: Callable[[Commit], bool]) ->
                 passing[parent] = here if len(here) == len(ids) else other | here
 
 
-def freed_apart(store: Store, base: str, pin: str, ids: Ids) -> Ids:
-    """Those whose withdrawals ended by the revert of a merge that the base lacks.
-
-    The base has such a withdrawal by another route, for which the revert does not speak. A copy must not end it.
-    """
-    found, past = NONE, Past(store, base)
+def reverts(store: Store, base: str, pin: str, ids: Ids) -> list[Commit]:
+    """Those that the pin has and the base lacks, unless subsets kept all these samples from the pin since."""
+    found, past = list[Commit](), Past(store, base)
 
     def note_and_stop(commit: Commit) -> bool:
-        nonlocal found
-        if past.has(commit):
-            return True
-        if commit.reverted and _may_be_a_merge_outside(past, store, commit.reverted):
-            before, after = store.snapshot(commit.parents[0]), store.snapshot(commit.id)
-            found |= withdrawn(before, ids) - withdrawn(after, ids)
-        return False
+        if not (is_shared := past.has(commit)) and commit.reverted:
+            found.append(commit)
+        return is_shared
 
     deque(_ways(store, pin, ids, note_and_stop) if ids else (), 0)
     return found
-
-
-def _may_be_a_merge_outside(past: Past, store: Store, commit_id: str) -> bool:
-    try:
-        commit = commit_at(store, commit_id)
-    except NotFound:  # A revert does not keep what it reverted.
-        return True
-    return len(commit.parents) > 1 and not past.has(commit)
 
 
 def restored(store: Store, base: str, pin: str, ids: Ids, column: str = "") -> Ids:
