@@ -16,3 +16,18 @@ Cuts and stale values are checked before any write. So are a first copy's undos,
 A rerun of a pinned copy is refused for the same causes. Otherwise a copy by 0.8.0 would be confirmed in silence.
 
 The warning's `ids` and `detached`, and the JSON's two lists, moved to the error `LeftBehind`. [The times](doubtful-cuts.md#time) include these checks, on pins with no computed keys.
+
+## Reverted merges
+
+The revert of a merge ends a withdrawal for some branches and not for others. A copy can end it for all, or for none.
+
+| option | verdict |
+| --- | --- |
+| Restore the sample | As in 0.8.0. A withdrawn sample came back by a plain merge. |
+| Drop it from the bases and write it anew, so that it conflicts | Deleted after [three rounds of bugs](rulings-on-checks-of-090.md#what-broke). It missed a sample with another, restored withdrawal (seed 11012 of `RevertedMerges`), and a second copy lost the new write (11021). |
+| Ask each store for a dry run, and compare | Not built. It needs a branch in the sender, which may be read-only. |
+| Refuse, before any write | Chosen. It compares the names of withdrawals before the revert and after it. |
+
+`--as-stored` does not overrule it, since whoever passes that for a doubtful cut would then bring a withdrawn sample back.
+The ways out leave facts that a copy does carry: a withdrawal, or a restore by someone who saw it.
+The price is a needless refusal after the revert of a fork's merge, unless that merge was copied first.

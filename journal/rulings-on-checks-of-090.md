@@ -14,6 +14,17 @@ A model that wrote none of it read each changed promise and fault test against 0
 | `test_late_stamps.py`, `test_coded_objects.py`, `test_handing_over_runs.py` | More assertions and cases. | Stricter. |
 | `test_wrong_clocks.py` | Two answers are now refusals, the disk's clock has gone, and two expected failures pass. | Changed as the rule demands. One input was lost: a fast poller and a right one, and then a slow writer. It is restored, in both orders. |
 
+A second reader, who had written none of them, checked the tests that the remedies below changed.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `test_wrong_clocks.py` | Answers under a stamp far ahead are refusals, and a backup answers in a quiet spell. | The behaviour is right: a fast clock before a commit looks the same as a slow one for it, and a seeded test now says exactly when to refuse. Two inputs were lost, each commit's own time and the time just before the first disputed one. Both are restored. |
+| `test_late_stamps.py` | Clocks a year off replace a shortened `LEAP`, which has gone. | Stricter: the old cases stay. |
+| `test_dates_of_landings.py` | A dead process's notice after a removal that landed. | Stricter: the old cases stay. |
+| `test_filled_disk.py` | An expected failure passes, also after a restart. | Stricter. |
+| `test_traps_of_moves.py` | A private method has moved. | As strict: it writes the same notes. |
+| `test_copy_of_an_undone_removal.py` | A sample that was left out became a conflict. | Stricter, but the behaviour was still wrong elsewhere. That reader made it a refusal, so the new tests await another. |
+
 ## What broke
 
 | find | cause | remedy |
@@ -36,7 +47,10 @@ The withdrawal was seed 5040 of `copy_histories.py`, one of 82 new ones. Histori
 
 Of 82 further seeds, 4 still differ from the oracle, each by a conflict that only one store raises. In an earlier one, a relay is refused for a pin that the oracle does not expect, and in another a restored row has a key that only the receiver had.
 Of 91 more, `RevertedMerges` with the seeds 11012 and 11021 is still wrong: the sender has a conflict, and the receiver brings the sample back, or leaves it out.
-The remedy does not ask whether the merged branch was a fork, so it may also keep out a sample that one store would let back.
+So the remedies for withdrawals were deleted, and [such a copy is refused](a-copy-refuses-what-it-cannot-carry.md#reverted-merges).
+
+The other two are limits that the manual states. In seed 10054, the relay did pass a store that lacked the pin, though not last, which is all that the oracle asks.
+In 10074, `prefer` restored a row with the keys that it last had in the receiver. The oracle allows that only if one store alone has the conflict.
 
 Two other remedies for the poller were rejected. Sealing at once by the client's clock would let any reader have `at` refused on a cluster for a year. Moving `since` back by the difference would give other callers commits that they did not ask for.
 
