@@ -420,7 +420,7 @@ class History:
         assert name not in {each.name for each in self.stores[to].refs()}, "exact"
 
     def require_a_reverted_merge(self, at, to, name, refusal):
-        """The refusal names such a revert, a pin of both stores that lacks it, and samples that only that pin withdraws."""
+        """It names such a revert, a pin of both stores that lacks it, and samples that only that pin withdraws."""
         store, ids = self.stores[at], SECRET.findall(refusal)
         [other] = [each for each in self.pins[at] if repr(each) in refusal]
         [revert] = [each for each in store.log(name, merged=True) if each.id in refusal]

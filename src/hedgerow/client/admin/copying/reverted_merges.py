@@ -17,7 +17,7 @@ _MOST_NAMED = 20
 
 
 def refuse(source: Store, pin: Snapshot, removed: Ids, shared: Iterable[RefInfo]) -> None:
-    """`removed` are the ids that the copy's bases have removed, and `shared` this store's pins that both stores have."""
+    """`removed` is what the copy's bases have removed. `shared` are this store's pins that have twins."""
     freed = known(pin, removed - withdrawn(pin, removed))
     for ref in shared if freed else ():
         ids = withdrawn(source.snapshot(ref.head), freed)
