@@ -31,3 +31,6 @@ The revert of a merge ends a withdrawal for some branches and not for others. A 
 `--as-stored` does not overrule it, since whoever passes that for a doubtful cut would then bring a withdrawn sample back.
 The ways out leave facts that a copy does carry: a withdrawal, or a restore by someone who saw it.
 The price is a needless refusal after the revert of a fork's merge, unless that merge was copied first.
+
+Of 174 new seeds, two differ from the oracle, and neither merges to other content in silence.
+In 12095 only the sender has a conflict, over a value of a row that the pin withdraws. In 12115 only the receiver has one, for an older pin that came after a newer.
