@@ -16,6 +16,7 @@ START = b"hedgepag"
 UNCUT_START = b"hedgerow"
 """Clients of 0.8.0 send each column as one page, which cannot be stored as it is."""
 _MOST_GROWTH = 8
+_encode_into = msgspec.msgpack.Encoder().encode_into
 _decode = msgspec.msgpack.Decoder(
     Annotated[list[Placed], msgspec.Meta(min_length=1, max_length=limits.MAX_COLUMNS)]
 ).decode
@@ -37,12 +38,12 @@ class _UncutColumns(msgspec.Struct, array_like=True, gc=False):
 _decode_uncut = msgspec.msgpack.Decoder(_UncutColumns).decode
 
 
-def encode(sent: Sent) -> bytes | None:
-    """None if a node would refuse them, so that the table must go whole as Arrow."""
+def append(sent: Sent, body: bytearray) -> bool:
+    """False if a node would refuse them, so that the table must go whole as Arrow."""
     if not 0 < len(sent.light) <= limits.MAX_COLUMNS:
-        return None
-    encoded = msgspec.msgpack.encode(sent.light)
-    return encoded if _have_room(sent.light, len(encoded)) else None
+        return False
+    _encode_into(sent.light, body, start := len(body))
+    return _have_room(sent.light, len(body) - start)
 
 
 def decode(encoded: memoryview, rest: pa.Table | None) -> Sent:

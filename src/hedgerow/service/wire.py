@@ -37,10 +37,15 @@ def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
 
 
 def encode_request(message: Any, data: values.Data | None) -> bytes | memoryview:
-    if data is None or not (light := light_columns.encode(sent := values.Sent.of(data))):
-        return encode(message, values.as_table(data))
-    head, length = _counted(_encode(message)), len(light).to_bytes(LENGTH_BYTES, "little")
-    return _with_table(b"".join([head, bytes(-len(head) % 8), light_columns.START, length, light]), sent.rest)
+    if data is None:
+        return encode(message, None)
+    head = _counted(_encode(message))
+    body = bytearray(head + bytes(-len(head) % 8) + light_columns.START + bytes(LENGTH_BYTES))
+    start, sent = len(body), values.Sent.of(data)
+    if not light_columns.append(sent, body):
+        return _with_table(head, values.as_table(data))
+    body[start - LENGTH_BYTES : start] = (len(body) - start).to_bytes(LENGTH_BYTES, "little")
+    return memoryview(body) if sent.rest is None else _with_table(bytes(body), sent.rest)
 
 
 def _counted(part: bytes) -> bytes:

@@ -2,6 +2,7 @@
 means that it is dead, paused or cut off. `http.client` would hide those signs of life."""
 
 import math
+import select
 import socket
 import ssl
 import sys
@@ -66,6 +67,8 @@ class Connection:
         except TimeoutError:
             self._socket = socket.create_connection(self.address, self._patience())
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._input_poll = select.poll()
+        self._input_poll.register(self._socket, select.POLLIN)
         if self._tls:
             self._socket = self._tls.wrap_socket(
                 self._socket, server_hostname=self.address[0], do_handshake_on_connect=False
@@ -81,7 +84,7 @@ class Connection:
 
     def is_idle(self) -> bool:
         """False if the node has closed it since its last use."""
-        if not self._is_sent_on:
+        if not self._is_sent_on and self._input_poll.poll(0):
             self._drain()
         return self.reusable and not self._input
 
@@ -125,7 +128,11 @@ class Connection:
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
     def _set_timeout(self, seconds: float) -> None:
-        self._socket.settimeout(max(0.01, min(seconds, self._deadline - time.monotonic())))
+        """Each system call hands over the interpreter lock, so one that would change nothing is left out."""
+        if (
+            seconds := max(0.01, min(seconds, self._deadline - time.monotonic()))
+        ) != self._socket.gettimeout():
+            self._socket.settimeout(seconds)
 
     def _await(self, receive: Callable[[], U]) -> U:
         while True:
@@ -193,6 +200,10 @@ class Connection:
     def _body(self, head: Head) -> memoryview:
         if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
             raise ForeignReply(head.status)
+        held = memoryview(self._input)[head.size :]
+        if len(held) == head.body_size == wire.message_end(held):  # Only Arrow data must be aligned.
+            self._input = b""
+            return held
         body = wire.allocate(head.body_size)
         start, self._input = self._input[head.size : head.size + len(body)], b""
         body[: len(start)], at = start, len(start)
