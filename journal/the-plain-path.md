@@ -47,6 +47,9 @@ For 10,000 scattered rows on a new root, in µs of CPU, twice each in turn:
 
 A young store pays about 0.1 ms for the two passes, the first of which finds the leaves. We kept one way for all sizes.
 
+Rows that were ever imported twice have twins, and one such row sent all of an attach's matches through the general way of spreading them: 4% of a front on 13 nodes. Now only live twins count, and one for a holder takes a shift of its addresses.
+With 29 twins among 3,000 segments, finding 10,000 rows takes 157 and 68 µs for 532 and 284 if none is live, and 334 and 155 for 1,284 and 783 if ten are.
+
 ## What the plain path takes
 
 A fork's first write, of one segment, with columns that the branch has in just those types. It hands over to the general path before it stores anything, or with its segment if that has rivals or the swap fails. That costs one failed swap at most.

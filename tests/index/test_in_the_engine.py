@@ -5,7 +5,7 @@ import pytest
 
 import hedgerow
 from hedgerow.engine.cells import lookup
-from hedgerow.format import _native
+from hedgerow.format import _native, _scattered
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index import crowds
 from hedgerow.index.shard import Shard
@@ -43,7 +43,7 @@ def test_a_read_spreads_its_matches_to_one_twin_of_many(tmp_path, monkeypatch):
     for round in range(20):
         main.import_rows({"id": IDS})
         main.attach("p", {"id": IDS, "v": [round] * 100}, replace=True)
-    counts, live = [], lookup._live
+    counts, noted, live, note = [], [], lookup._live, _scattered.note_held
 
     async def counted(version, matches, kinds):
         found = await live(version, matches, kinds)
@@ -51,8 +51,9 @@ def test_a_read_spreads_its_matches_to_one_twin_of_many(tmp_path, monkeypatch):
         return found
 
     monkeypatch.setattr(lookup, "_live", counted)
+    monkeypatch.setattr(_scattered, "note_held", lambda *args: noted.append(len(args[0])) or note(*args))
     assert store.snapshot("main").get(IDS, ["p/v"])["p/v"].to_pylist() == [19] * 100
-    assert counts == [(100, 100), (2, 2)]
+    assert (noted, counts) == ([100], [(2, 2)])
 
 
 def test_reruns_with_other_cuts_merge_from_among_a_crowd(tmp_path, monkeypatch):

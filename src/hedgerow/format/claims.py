@@ -113,6 +113,12 @@ class Matches(NamedTuple):
             return holders
         return distinct(np.append(holders, self.twins[1, np.isin(self.twins[0], holders)]))
 
+    def moved(self, holders: I64, twins: I64) -> "Matches":
+        """Only those in these ascending segments, each at its position in that one's twin."""
+        own = self.take(np.flatnonzero(np.isin(self.numbers(), holders)))
+        shifts = (twins - holders)[holders.searchsorted(own.numbers())] << POSITION_BITS
+        return Matches(own.queries, own.details, own.addresses + shifts)
+
     def families(self) -> I64:
         """The twins that matter to these matches, and each segment among them as its own twin."""
         holders = self.holders()

@@ -148,8 +148,18 @@ async def find(version: Version, matches: Matches, count: int) -> Found:
         return np.where(states & ROWS, 1, 0)
 
     async def note(matches: Matches) -> None:
-        if matches.twins.size:
-            matches, _ = await _live(version, matches, are_rows)
+        """Twins matter only where they are live. That is seldom, and nearly always one for a holder."""
+        await note_own(matches)
+        if not matches.twins.size:
+            return
+        holders, twins = matches.twins[:, await version.are_live(matches.twins[1])].tolist()
+        pairs = sorted(set(zip(holders, twins, strict=True)))
+        if len(pairs) > len(set(holders)):
+            await note_own((await _live(version, matches, are_rows))[0])
+        elif pairs:
+            await note_own(matches.moved(*np.array(pairs).T))
+
+    async def note_own(matches: Matches) -> None:
         queries, addresses = matches.queries, matches.addresses
         states = await version.states(matches.numbers())
         if _scattered.note_held(queries, addresses, states, *found):
