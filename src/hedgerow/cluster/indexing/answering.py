@@ -67,8 +67,7 @@ class Answerer:
 
     def _written(self, asked: Rivals) -> Written:
         segment = asked.segment
-        self._feed.learn(asked.number, segment)
-        if (packed := self._feed.heard(segment)) is None:
+        if (packed := self._feed.asked_about(asked.number, segment)) is None:
             raise Absent("it has not heard those claims")
         stored = np.frombuffer(packed, CLAIM)
         return Written(

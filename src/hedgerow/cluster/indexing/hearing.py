@@ -39,6 +39,8 @@ class HearingFeed(Feed):
         self._heard: Cache[bytes] = Cache(_HEARD_BYTES)
         self._passed: Cache[bytes] = Cache(_PASSED_BYTES)
         """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
+        self._unsqueezed: dict[str, Bytes] = {}
+        """By object: the packed claims of the known entries that questions have brought."""
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
         self._is_outdated = False
@@ -72,6 +74,13 @@ class HearingFeed(Feed):
             self._news.set()
         self.wanted = max(self.wanted, upto)
 
+    def asked_about(self, number: int, segment: Segment) -> Bytes | None:
+        """`heard`, for a question that also brings the entry."""
+        self.learn(number, segment)
+        if (packed := self.heard(segment)) and number in self._known:
+            self._unsqueezed[segment.object] = packed
+        return packed
+
     def heard(self, segment: Segment) -> Bytes | None:
         """Its packed claims in all of the share's slots."""
         return self._packed(segment, self._heard.get(segment.object) or self._passed.get(segment.object))
@@ -95,12 +104,20 @@ class HearingFeed(Feed):
                 self.learn(number, entry)
         entries = self._known_from(first)
         self.is_live |= not entries
-        return entries
+        return entries[: self._count_at_hand(first, entries) or None]
+
+    def _count_at_hand(self, first: int, entries: Sequence[Segment | None]) -> int:
+        """Those before the first whose claims are awaited. Otherwise each round would go through all that wait."""
+        for number, it in enumerate(entries, first):
+            if it and not self._heard.get(it.object) and count_in(it, self._slots):
+                return number - first if self._patience(number) > 0 else len(entries)
+        return len(entries)
 
     async def _read_blocks(self, starts: range) -> None:
         async def read(start: int) -> None:
             for number, entry in enumerate((await self.log.read(start, BLOCK))[:BLOCK], start):
-                self._known.pop(number, None)
+                if known := self._known.pop(number, (None,))[0]:
+                    self._unsqueezed.pop(known.object, None)
                 self.learn(number, entry)
 
         await map_limited(read, starts)
@@ -116,7 +133,7 @@ class HearingFeed(Feed):
             found: dict[int, Bytes | None] = {}
             overdue, left = {}, 0.0
             for number, segment in segments.items():
-                if (heard := self.heard(segment)) is not None:
+                if (heard := self._unsqueezed.get(segment.object) or self.heard(segment)) is not None:
                     found[number] = heard
                 elif (left := self._patience(number)) <= 0:
                     overdue[number] = segment
@@ -176,9 +193,11 @@ class HearingFeed(Feed):
         """Note that the segments before this one have been taken in. Returns how many of them were not before."""
         if not self._first <= first < self._first + _KNOWN_ENTRIES:
             self._known.clear()
+            self._unsqueezed.clear()
             self.is_live = False
         passed = [self._known.pop(number, None) for number in range(self._first, first if self._known else 0)]
         for name in [each[0].object for each in passed if each and each[0]]:
+            self._unsqueezed.pop(name, None)
             if claims := self._heard.get(name):
                 self._heard.discard(name)
                 _keep(self._passed, name, claims)

@@ -119,10 +119,10 @@ class Rounds:
 
     async def _ask(self, round: _Round) -> None:
         waits.set(round)
-        if beat := self._beat.seconds(self._loop.time()):
-            self._loop.call_soon(self._announcer.release_if_due)
-        else:
+        if not (beat := self._beat.seconds(self._loop.time())):
             self._announcer.release()
+        elif protocol.ARCHIVE not in self._parts:
+            self._loop.call_soon(self._announcer.release_if_due)
         parts = self._parts if beat else self._quiet_parts
         asks = [
             Ask(parts[slots], partial(self._with_claims, asked), partial(round.in_full, asked))
