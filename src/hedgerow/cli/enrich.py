@@ -69,6 +69,9 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
 )
 @click.option("--batch-size", type=int, default=1024, show_default=True, help="The most samples in a batch.")
 @click.option("--batch-mb", type=int, default=64, show_default=True, help="About the most MiB in a batch.")
+@click.option(
+    "--overlap/--no-overlap", default=True, show_default=True, help="Commit a batch while fn has the next."
+)
 @store_option
 @json_option
 def enrich(
@@ -83,6 +86,7 @@ def enrich(
     workers: int,
     batch_size: int,
     batch_mb: int,
+    overlap: bool,
     as_json: bool,
 ) -> None:
     """Compute the keys that are missing or stale on TRUNK. Run it on as many machines as you like, and again.
@@ -113,6 +117,7 @@ def enrich(
         where=where,
         batch_size=batch_size,
         batch_bytes=batch_mb << 20,
+        overlap=overlap,
         types=dict(each.rpartition("=")[::2] for each in types),
     )
     rows, before = store.snapshot(trunk).count(), covered()

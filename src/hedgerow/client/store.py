@@ -320,17 +320,19 @@ class Store:
         batch_size: int = 1024,
         batch_bytes: int = 64 << 20,
         types: Mapping[str, pa.DataType | str] | None = None,
+        overlap: bool = True,
     ) -> EnrichmentReport:
         """Compute missing keys with `fn`, which takes a table of `columns` and returns one of `id` and the keys.
 
         By default, `columns` are the rows' own, with no attached key. `types` maps keys to Arrow types.
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
+        With `overlap`, a batch is committed while `fn` works on the next, so a death repeats two batches, not one.
         """
         from hedgerow.client.enrich.order import Order
         from hedgerow.client.enrich.worker import enrich
 
-        order = Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes, types)
+        order = Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes, types, overlap)
         return enrich(self.session, order)
 
     def enrichments(self) -> list[RunInfo]:

@@ -18,6 +18,7 @@ from hedgerow import values
 from hedgerow.client.tables import as_table, index_names
 from hedgerow.enrich.protocol import MAX_ERROR_NAME
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.service import wire
 
 T = TypeVar("T")
 
@@ -72,9 +73,10 @@ class Computer:
         self._crossings = 0
         """How often `fn` was entered or left."""
 
-    def compute(self, rows: pa.Table) -> Computed:
+    def compute(self, rows: pa.Table, copy: pa.Table | None = None) -> Computed:
+        """A `copy` of the rows that was made beforehand spares `fn` the wait for one."""
         out = Computed()
-        if self._try(rows, range(len(rows)), out):
+        if self._try(rows, range(len(rows)), out, copy):
             return out
         left = np.arange(len(rows))
         if self._known_good is None and self._patience == MAX_FAILURES_IN_A_ROW and len(rows) > 1:
@@ -99,9 +101,9 @@ class Computer:
                     raise
             time.sleep(_PAUSE_SECONDS)
 
-    def _call(self, rows: pa.Table) -> Any:
+    def _call(self, rows: pa.Table, copy: pa.Table | None = None) -> Any:
         """`fn` gets a copy, since it may write to the buffers, and be given the same rows again."""
-        copy = _copied(rows)
+        copy = copied(rows) if copy is None else copy
         self._crossings += 1
         try:
             return self._fn(copy)
@@ -113,14 +115,16 @@ class Computer:
             if half and not self._try(rows, half, out) and len(half) > 1:
                 self._bisect(rows, half, out)
 
-    def _try(self, rows: pa.Table, positions: Sequence[int], out: Computed) -> bool:
+    def _try(
+        self, rows: pa.Table, positions: Sequence[int], out: Computed, copy: pa.Table | None = None
+    ) -> bool:
         """False if `fn` raised."""
         if self.stopping or self.broken:
             out.untried += positions
             return True
         given = rows if len(positions) == len(rows) else rows.take(positions)
         try:
-            result = self._call(given)
+            result = self._call(given, copy)
         except BaseException as error:
             if _is_a_signals(error):
                 raise
@@ -189,14 +193,11 @@ def checked(result: Any, ids: pa.ChunkedArray, keys: Sequence[str]) -> pa.Table:
     _refuse_differences("columns", ["id", *keys], table.column_names)
     if not table["id"].equals(ids) and not (table["id"].type == ids.type and _is_shuffle(table["id"], ids)):
         _refuse_differences("ids", ids.to_pylist(), table["id"].to_pylist())
-    return _copied(table.select(["id", *keys]))
+    return copied(table.select(["id", *keys]))
 
 
-def _copied(table: pa.Table) -> pa.Table:
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
-    return pa.ipc.open_stream(sink.getvalue()).read_all()
+def copied(table: pa.Table) -> pa.Table:
+    return wire.decode(wire.encode(None, table), None)[1]
 
 
 def _is_a_signals(error: BaseException) -> bool:

@@ -41,6 +41,7 @@ class Order:
     batch_size: int
     batch_bytes: int
     types: Mapping[str, pa.DataType | str] | None
+    overlap: bool = True
     progress: Callable[[int, int], object] = lambda computed, committed: None
     """It is told how many more samples there are of each kind."""
     on_commit: Callable[[str], object] = lambda op_id: None

@@ -1,14 +1,16 @@
-"""One worker. `fn` runs in the caller's thread, while another thread reads the next batch.
+"""One worker. `fn` runs in the caller's thread, while other threads read the next batches and commit the last.
 
-Each result is committed before `fn` gets the next batch, so a death costs one batch.
+A result is committed before `fn` gets the batch after next, so a death costs two batches. Without `overlap`, and after
+a batch on which `fn` failed, it is committed at once.
 """
 
 import threading
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise, repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -22,9 +24,10 @@ from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.client.enrich import key_types, suspects
-from hedgerow.client.enrich.compute import PROBES, Computed, Computer
+from hedgerow.client.enrich.compute import PROBES, Computed, Computer, copied
 from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
+from hedgerow.client.enrich.read_ahead import ReadAhead
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
 from hedgerow.client.links.fetching import fetch, listed
 from hedgerow.client.links.patience import Patience
@@ -45,6 +48,7 @@ _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
 _MOST_REPEATS = 3
 """A sample whose inputs change under one worker more often than this is left for a later run."""
+_MOST_AHEAD = 3
 _LISTED = 10
 _REPLACED = "fn failed on a row that has since been replaced"
 
@@ -125,9 +129,10 @@ class _Worker:
         self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
         self._repeats = Counter[str]()
+        self._taking = threading.Lock()
 
     def run(self) -> EnrichmentReport:
-        with stopping_on_sigterm(self._stop), self._link, Pool(2, "hedgerow-enrich") as pool:
+        with stopping_on_sigterm(self._stop), self._link, Pool(_MOST_AHEAD + 1, "hedgerow-enrich") as pool:
             try:
                 self._work(pool)
             finally:
@@ -167,23 +172,35 @@ class _Worker:
         threading.Thread(target=self._link.stop).start()  # The interrupted code may hold the link's lock.
 
     def _work(self, pool: Pool) -> None:
-        upcoming = pool.submit(self._load)
+        order, computer = self._order, self._computer
+        batches = ReadAhead(pool, self._prepare, _MOST_AHEAD if order.overlap else 1)
         # It holds a batch first, so that each death which follows a proof narrows one down.
-        if self._order.life.is_doubted and upcoming.result() and self._computer.works_on_a_success():
-            self._order.on_proof()
-        while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
-            upcoming = pool.submit(self._load)
-            computed = self._computer.compute(loaded.rows.select(self._columns))
+        if order.life.is_doubted and batches.wait() and computer.works_on_a_success():
+            order.on_proof()
+        saving: Future[None] | None = None
+        while not computer.broken and (batch := batches.take()) and not computer.stopping:
+            if saving and saving.done():
+                saving.result()
+            batches.go_on()
+            (loaded, given, copy), batch = batch, None
+            computed = computer.compute(given, copy)
+            del given, copy
             result = key_types.joined(
-                self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
+                self._job.producer, [key_types.with_types(it, order.key_types) for it in computed.parts]
             )
             if computed.parts or self._suspect is None:
-                self._suspect = loaded.addresses if self._computer.streak else None
+                self._suspect = loaded.addresses if computer.streak else None
             self._computed += len(result)
-            self._order.progress(len(result), 0)
-            pool.submit(self._save, loaded, computed, result).result()  # Signals land here, and not in it.
-            if self._order.on_spoiled and self._computer.last_error and self._must_restart():
-                self._order.on_spoiled(self._computer.last_error)
+            order.progress(len(result), 0)
+            if saving:
+                saving.result()  # Signals land here, and not in it.
+            saving = pool.submit(self._save, loaded, computed, result, not self._must_restart())
+            if not order.overlap or len(result) < len(loaded.rows) or self._must_restart():
+                saving.result()
+            if order.on_spoiled and computer.last_error and self._must_restart():
+                order.on_spoiled(computer.last_error)
+        if saving:
+            saving.result()
 
     def _must_restart(self) -> bool:
         """The first batch may have spoiled `fn`. A successor tries an earlier success before any batch."""
@@ -191,9 +208,24 @@ class _Worker:
         is_open = computer.broken and not (computer.unproven_stop or order.life.is_doubted)
         return computer.seems_spoiled or (is_open and order.on_spoiled is not None)
 
+    def _prepare(self) -> tuple[_Loaded, pa.Table, pa.Table | None] | None:
+        """The next batch, the columns for `fn`, and with `overlap` a copy of those."""
+        try:
+            if not (loaded := self._load()):
+                return None
+        except BaseException as error:
+            self._link.stop(error)  # Its lease will never end, and another thread may be waiting for that.
+            raise
+        given = loaded.rows.select(self._columns)
+        return loaded, given, copied(given) if self._order.overlap else None
+
+    def _take(self) -> protocol.Task | None:
+        with self._taking:
+            return self._link.take(elsewhere=self._is_in_doubt())
+
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
-        while task := self._link.take(elsewhere=self._is_in_doubt()):
+        while task := self._take():
             if isinstance(outcome := self._computer.beside(partial(self._begin, task)), _Loaded):
                 return outcome
             is_search = isinstance(task, Survey) and not task.recounts
@@ -339,18 +371,27 @@ class _Worker:
             rows = rows.append_column(name, pa.nulls(len(rows), type))
         return rows.select(names).replace_schema_metadata()
 
-    def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:
+    def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table, ends_lease: bool) -> None:
+        """A worker that must restart keeps the lease, so that its death counts against what is left of the batch."""
+        try:
+            done = self._commit(loaded, computed, result)
+        except BaseException as error:
+            self._link.stop(error)
+            raise
+        if ends_lease:
+            self._link.finish(done)
+
+    def _commit(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> Done:
         todo, skipped = [loaded.addresses[sorted(computed.untried)], *loaded.left], loaded.skipped
         if len(result):
             filled, is_whole = self._fill(result, loaded.reading)
             self._committed += filled
             if not is_whole:
-                again, dropped = self._overtaken(loaded, result["id"])
+                again, dropped = self._computer.beside(partial(self._overtaken, loaded, result["id"]))
                 todo, skipped = todo + again, skipped + dropped
         failed = {int(loaded.addresses[position]): reason for position, reason in computed.failed.items()}
         lots = list(map(Samples.of, filter(len, todo)))
-        if not self._must_restart():  # Otherwise its death counts against what is left of the batch.
-            self._link.finish(Done(loaded.task, lots, failed=failed, skipped=skipped))
+        return Done(loaded.task, lots, failed=failed, skipped=skipped)
 
     def _fill(self, result: pa.Table, reading: _Reading) -> tuple[int, bool]:
         """How many samples got values, and whether none was dropped as outdated."""
@@ -359,17 +400,20 @@ class _Worker:
             job.trunk, job.producer, "fill", *read, job.line, reading.tested, **signed(None)
         )
         self._order.on_commit(request.op_id)
+        # An op id that is given as plain text may have had an earlier try, which a refusal then bars.
+        tries = chain([request], repeat(replace(request, op_id=str(request.op_id))))
+        beside = self._computer.beside
         try:
-            commit = self._session.operate(request, result)
+            commit = beside(lambda: self._session.operate(next(tries), result))
         except (InvalidInput, Conflict):  # Another worker may give a key its type at any moment.
-            stored = self._stored_types(Snapshot.at(self._session, job.trunk))
+            stored = self._stored_types(beside(partial(Snapshot.at, self._session, job.trunk)))
             if (retyped := key_types.beside(job.producer, result, stored)).schema == result.schema:
                 raise
             return self._fill(retyped, reading)
         offered, filled = len(result) * len(job.keys), commit.added // len(job.keys)
         # Some may have had one of the keys, or a stale value that was equal.
         if commit.added < offered and commit.added + commit.unchanged:
-            filled = self._session.call(protocol.CountFilled(job, commit.id))
+            filled = beside(partial(self._session.call, protocol.CountFilled(job, commit.id)))
         self._order.progress(0, filled)
         return filled, commit.added + commit.unchanged == offered
 
