@@ -27,10 +27,12 @@ from hedgerow.errors import (
 from hedgerow.format.links import LINK
 from hedgerow.service.fingerprints import call_of
 from hedgerow.service.messages import BarTries, DeleteBranches, ImportRows, Operation
+from hedgerow.service.ranges import PLAN
 from hedgerow.util import giving_up
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
+    from hedgerow.client.http.remote import Remote
     from hedgerow.folder.embedded import Embedded
 
 T = TypeVar("T")
@@ -132,11 +134,17 @@ class Session:
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         answer, table = self.exchange_links(request, data)
-        if table is not None and table.schema.get_field_index(LINK) >= 0:
+        return answer, None if table is None else self.filled(table)
+
+    def filled(self, table: pa.Table) -> pa.Table | None:
+        """With the payloads that its links or its read plan stand for. None if the plan fails: then read anew."""
+        if table.schema.get_field_index(PLAN) >= 0:
+            return cast("Remote", self._transport()).filled(table, time.monotonic() + self.timeout)
+        if table.schema.get_field_index(LINK) >= 0:
             from hedgerow.client.links.fetching import filled  # Few clients need it.
 
-            table = filled(table, self.timeout)
-        return answer, table
+            return filled(table, self.timeout)
+        return table
 
     def exchange_links(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         """`exchange`, but it leaves linked payloads unread."""

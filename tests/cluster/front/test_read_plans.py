@@ -13,11 +13,14 @@ from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pyarrow as pa
 import pytest
 
 import hedgerow
+from hedgerow.client.batching.lookahead import Lookahead
+from hedgerow.client.batching.mixture import Mixture
 from hedgerow.client.http import holders, remote
 from hedgerow.client.http.nodes import Node
 from hedgerow.client.http.range_connection import RangeConnection
@@ -143,6 +146,23 @@ def plans(monkeypatch):
 def test_every_kind_of_payload_comes_from_its_holders(lab, plans):
     lab.read()
     assert plans["done"] >= 3 and not plans["left"]
+
+
+@pytest.mark.parametrize("do_plans_fail", [False, True])
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_batches_that_are_planned_ahead_are_those_read_alone(lab, monkeypatch, is_mixed, do_plans_fail):
+    mixture = Mixture([(lab.pin, 1), (lab.store.snapshot("main"), 2)] if is_mixed else lab.pin)
+    schema, takes, post = mixture.schema(None), [], remote.Remote._post
+    batches = [
+        np.random.default_rng(seed).integers(len(lab.rows) * (1 + is_mixed), size=20) for seed in range(14)
+    ]
+    monkeypatch.setattr(remote.Remote, "_post", lambda *given: takes.append(given[1]) or post(*given))
+    if do_plans_fail:
+        monkeypatch.setattr(holders.PlanReader, "filled", lambda *_: None)
+    reads = list(Lookahead(mixture, schema).reads(batches))
+    for batch, (rows, read) in zip(batches, reads, strict=True):
+        assert rows is batch and read().equals(lab.rows.take(batch % len(lab.rows)))
+    assert do_plans_fail or len(takes) <= 5 * (1 + is_mixed)
 
 
 def test_one_clip_and_a_client_of_one_node_go_through_a_front(lab, plans):

@@ -1,7 +1,7 @@
 """Snapshots mixed by weight into one stream of rows."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
 from numbers import Real
 
@@ -43,13 +43,21 @@ class Mixture:
                 schema = schema.set(at, ours.with_type(unified))
         return schema
 
-    def take(self, rows: I64, schema: pa.Schema) -> pa.Table:
-        """These rows, in this order."""
+    def divide(self, rows: I64) -> Iterable[tuple[int, I64]]:
+        """The sources of these rows, each with the positions that `take` reads from it."""
+        return [(0, rows)] if len(self.snapshots) == 1 else self.stream.divide(np.sort(rows))
+
+    def take(
+        self, rows: I64, schema: pa.Schema, at_hand: Mapping[int, pa.Table | None] | None = None
+    ) -> pa.Table:
+        """These rows, in this order. Those of some sources may have been read already."""
+        tables = [
+            (at_hand or {}).get(source) or self.snapshots[source].take(positions, schema.names)
+            for source, positions in self.divide(rows)
+        ]
         if len(self.snapshots) == 1:
-            return self.snapshots[0].take(rows, schema.names)
+            return tables[0]
         order = np.argsort(rows, kind="stable")
-        parts = self.stream.divide(rows[order])
-        tables = [self.snapshots[source].take(positions, schema.names) for source, positions in parts]
         widened = [
             pa.table([values.canonical(table[field.name], field.type) for field in schema], schema=schema)
             for table in tables

@@ -21,7 +21,7 @@ from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.transport import Cut
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
-from hedgerow.service.messages import CreateRef
+from hedgerow.service.messages import CreateRef, Take
 from hedgerow.service.ranges import PLAN, PLANNABLE
 
 _MOST_MAKERS = 1024
@@ -56,14 +56,18 @@ class Remote:
         if isinstance(request, PLANNABLE) and "payload" in request.columns and self._nodes.reaches_most():
             allowed_seconds = deadline - time.monotonic()
             answer, table = self._post(structs.replace(request, takes_plan=True), data, deadline)
-            if table is None or PLAN not in table.column_names:
+            if (
+                table is None
+                or PLAN not in table.column_names
+                or (isinstance(request, Take) and request.is_ahead)
+            ):
                 return answer, table
-            if (table := self._filled(table, time.monotonic() + allowed_seconds)) is not None:
+            if (table := self.filled(table, time.monotonic() + allowed_seconds)) is not None:
                 return answer, table
             deadline = max(deadline, time.monotonic() + allowed_seconds / 2)
         return self._post(request, data, deadline)
 
-    def _filled(self, planned: pa.Table, deadline: float) -> pa.Table | None:
+    def filled(self, planned: pa.Table, deadline: float) -> pa.Table | None:
         from hedgerow.client.http.holders import reader_of  # Writers need no event loop.
 
         return reader_of(self._nodes).filled(planned, self._token, deadline)

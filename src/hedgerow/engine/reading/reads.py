@@ -1,6 +1,6 @@
 """Reading the content of a commit."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
@@ -143,7 +143,12 @@ async def take(engine: Engine, version: Version, addresses: I64, schema: pa.Sche
 
 
 async def at_positions(
-    engine: Engine, version: Version, positions: I64, columns: list[str], as_places: bool = False
+    engine: Engine,
+    version: Version,
+    positions: I64,
+    columns: list[str],
+    as_places: bool = False,
+    is_ahead: bool = False,
 ) -> pa.Table:
     """The rows at these positions of the scan order: all of them, or as many of the first as make a large answer."""
     schema = select(version, columns)
@@ -154,7 +159,10 @@ async def at_positions(
         raise InvalidInput(f"a read takes 1 to {MAX_READ_ROWS:,} positions below {version.manifest.rows:,}")
     positions, back = _sorted(positions)
     addresses = await addresses_at(version, positions)
-    _, found = await _answer(engine, version, addresses, back, schema, back is None, _PIECE_BYTES, as_places)
+    unsized = {"payload"} if as_places and is_ahead and await _have_parts(engine, addresses) else set()
+    _, found = await _answer(
+        engine, version, addresses, back, schema, back is None, _PIECE_BYTES, as_places, unsized
+    )
     return selection.as_table(found, schema)
 
 
@@ -262,6 +270,7 @@ async def _answer(
     bundled: bool,
     most_bytes: int,
     as_places: bool,
+    unsized: Container[str] = (),
 ) -> tuple[int, dict[str, pa.Array]]:
     """Read `addresses[back]` as far as one answer goes. Returns how many rows that is, and their columns."""
     row_types = selection.row_types(schema)
@@ -271,10 +280,13 @@ async def _answer(
 
     async def first(fewer: int) -> tuple[int, dict[str, pa.Array]]:
         wanted = addresses[:fewer] if back is None else addresses[back[:fewer]]
-        return await _answer(engine, version, *_sorted(wanted), schema, bundled, most_bytes, as_places)
+        return await _answer(
+            engine, version, *_sorted(wanted), schema, bundled, most_bytes, as_places, unsized
+        )
 
+    sized = {name: type for name, type in row_types.items() if name not in unsized}
     for closely in (False, True) if count > 1 else ():
-        sizes = await selection.varying_bytes(engine, addresses, row_types, closely)
+        sizes = await selection.varying_bytes(engine, addresses, sized, closely)
         sizes += await selection.key_bytes(engine, keys, len(sizes), closely) + selection.fixed_bytes(schema)
         fit = int(np.cumsum(sizes if back is None else sizes[back]).searchsorted(most_bytes)) + 1
         if fit >= count:
@@ -292,6 +304,12 @@ async def _answer(
             raise
         return await first(count // 2)
     return count, found
+
+
+async def _have_parts(engine: Engine, addresses: I64) -> bool:
+    """Whether every large payload of these rows lies in parts. Old segments keep theirs inline."""
+    segments = await engine.segments.entries(distinct(addresses >> POSITION_BITS).tolist())
+    return all(each.has_apart and not each.has_links for each in segments.values())
 
 
 async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:

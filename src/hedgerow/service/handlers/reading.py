@@ -111,7 +111,7 @@ async def take(engine: Engine, request: messages.Take, data: pa.Table) -> _Rows:
         raise InvalidInput(f"positions must be int64 without nulls, not {positions.type}")
     version = await version_at(engine, request.commit)
     table = await reads.at_positions(
-        engine, version, positions.to_numpy(), request.columns, request.takes_plan
+        engine, version, positions.to_numpy(), request.columns, request.takes_plan, request.is_ahead
     )
     return _answer(table, request.thin)
 
