@@ -165,8 +165,8 @@ def environment(address, calls_path):
 
 
 @contextmanager
-def worker(address, calls_path, trunk, fn, batch_size):
-    command = [sys.executable, __file__, trunk, fn, str(batch_size)]
+def worker(address, calls_path, trunk, fn, batch_size, overlap=True):
+    command = [sys.executable, __file__, trunk, fn, str(batch_size), str(overlap)]
     with subprocess.Popen(command, env=environment(address, calls_path)) as process:
         try:
             yield process
@@ -180,7 +180,7 @@ def until(condition):
 
 
 if __name__ == "__main__":
-    trunk, fn, batch_size = sys.argv[1:]
+    trunk, fn, batch_size, overlap = sys.argv[1:]
     hedgerow.connect(os.environ["HEDGEROW_STORE"]).enrich(
-        trunk, "p", ["y"], globals()[fn], batch_size=int(batch_size)
+        trunk, "p", ["y"], globals()[fn], batch_size=int(batch_size), overlap=overlap == "True"
     )

@@ -31,10 +31,20 @@ def enrich(trunk, fn, *options):
 
 def test_a_killed_worker_costs_one_batch(store, address, n, noted):
     load(store, n.main, 100)
-    with worker(address, noted, n.main, "dies_in_third_batch", 10) as process:
+    with worker(address, noted, n.main, "dies_in_third_batch", 10, overlap=False) as process:
         assert process.wait() == -signal.SIGKILL
     store.enrich(n.main, "p", ["y"], note, batch_size=10)
     assert calls(noted) == Counter(ids(100) + ids(10, 20))
+    assert_doubled(store, n.main)
+
+
+def test_with_overlap_a_killed_worker_costs_two_batches_at_most(store, address, n, noted):
+    load(store, n.main, 100)
+    with worker(address, noted, n.main, "dies_in_third_batch", 10) as process:
+        assert process.wait() == -signal.SIGKILL
+    store.enrich(n.main, "p", ["y"], note, batch_size=10)
+    again = calls(noted) - Counter(ids(100))
+    assert set(again.values()) == {1} and len(again) in (10, 20) and not again.keys() & set(ids(10))
     assert_doubled(store, n.main)
 
 
@@ -112,7 +122,7 @@ def test_a_killed_refresh_costs_one_batch_on_a_protected_branch(store, address, 
     store.enrich(n.main, "p", ["y"], double)
     store.branch(n.main).import_rows({"id": ids(100), "x": [-1] * 100}, replace=True)
     store.protect(n.main)
-    with worker(address, noted, n.main, "dies_in_third_batch", 10) as process:
+    with worker(address, noted, n.main, "dies_in_third_batch", 10, overlap=False) as process:
         assert process.wait() == -signal.SIGKILL
     store.enrich(n.main, "p", ["y"], note, batch_size=10)
     assert calls(noted) == Counter(ids(100) + ids(10, 20))
@@ -139,7 +149,7 @@ def test_a_task_reports_its_own_samples(store, n, command, monkeypatch):
 
 def test_a_commit_counts_just_if_it_landed_though_its_worker_died(store, n, command):
     load(store, n.main, 30)
-    done = command(*enrich(n.main, "dies_around_its_commits", "--batch-size", "10"))
+    done = command(*enrich(n.main, "dies_around_its_commits", "--batch-size", "10", "--no-overlap"))
     assert done.stdout == "Enriched 30 samples. Nothing is missing.\n", done.stderr
     assert done.stderr.count("A worker died") == 2
 

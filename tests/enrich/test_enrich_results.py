@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import signal
 import sys
+import threading
 import time
 from functools import partial
 
@@ -13,7 +14,7 @@ import pyarrow.compute as pc
 import pytest
 from enrich_rig import assert_doubled, double, ids, load, missing, once
 
-from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound
+from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound, Unauthorized
 from hedgerow.client.session import Session
 
 
@@ -345,5 +346,39 @@ def test_fn_gets_a_batch_only_once_the_last_is_committed(store, n, monkeypatch):
         return double(rows)
 
     monkeypatch.setattr(Session, "operate", slowly)
-    store.enrich(n.main, "p", ["y"], fn, batch_size=10)
+    store.enrich(n.main, "p", ["y"], fn, batch_size=10, overlap=False)
     assert saved == [0, 10, 20]
+
+
+def test_with_overlap_fn_works_beside_the_last_commit_and_no_earlier_one(store, n, monkeypatch):
+    load(store, n.main, 50)
+    operate, saved, begun = Session.operate, [], threading.Semaphore(0)
+
+    def once_fn_has_the_next(session, request, data=None):
+        assert begun.acquire(timeout=60)
+        return operate(session, request, data)
+
+    def fn(rows):
+        saved.append(store.snapshot(n.main).count("p/y"))
+        for _ in range((len(saved) > 1) + (len(saved) == 5)):
+            begun.release()
+        return double(rows)
+
+    monkeypatch.setattr(Session, "operate", once_fn_has_the_next)
+    assert store.enrich(n.main, "p", ["y"], fn, batch_size=10).committed == 50
+    assert saved == [0, 0, 10, 20, 30]
+    assert_doubled(store, n.main)
+
+
+@pytest.mark.parametrize("count", [10, 50])
+def test_a_commit_that_fails_behind_fn_ends_the_call(store, n, monkeypatch, count):
+    load(store, n.main, count)
+    given = []
+
+    def refuse(*_):
+        raise Unauthorized("no more")
+
+    monkeypatch.setattr(Session, "operate", refuse)
+    with pytest.raises(Unauthorized, match="no more"):
+        store.enrich(n.main, "p", ["y"], lambda rows: given.append(rows) or double(rows), batch_size=10)
+    assert len(given) <= 2

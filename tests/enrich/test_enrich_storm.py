@@ -48,13 +48,17 @@ def coordinators(store, folder):
     return [node.name for node in candidates(config.load(folder / setup.CLUSTER_FILE).nodes, job.id())]
 
 
-@pytest.mark.parametrize("killed_node", [None, 0, 1], ids=["no-crash", "coordinator-killed", "other-killed"])
-def test_storm(cluster, tmp_path, killed_node):
+@pytest.mark.parametrize(
+    ("killed_node", "overlap"),
+    [(None, True), (0, False), (1, False), (0, True)],
+    ids=["no-crash", "coordinator-killed", "other-killed", "overlapping"],
+)
+def test_storm(cluster, tmp_path, killed_node, overlap):
     store, noted = hedgerow.connect(cluster["url"], cluster["token"]), tmp_path / "calls"
     load(store, "main", 2 * MISSING)
     finished = sorted(random.Random(1).sample(ids(2 * MISSING), MISSING))
     store.branch("main").attach("p", pa.table({"id": finished, "a": [-1] * MISSING, "b": [-1] * MISSING}))
-    settings = environment((cluster["url"], cluster["token"]), noted)
+    settings = environment((cluster["url"], cluster["token"]), noted) | {"OVERLAP": "1" * overlap}
     with ExitStack() as stack:
         processes = []
         for _ in range(PROCESSES):
@@ -79,7 +83,7 @@ def test_storm(cluster, tmp_path, killed_node):
     computed, kills = calls(noted), len(victims) * WORKERS // PROCESSES
     print(f"{WORKERS} workers, {kills} killed: {(computed.total() - MISSING) / BATCH} batches in excess")
     assert set(computed) == set(ids(2 * MISSING)) - set(finished)
-    assert computed.total() - MISSING <= kills * BATCH
+    assert computed.total() - MISSING <= kills * BATCH * (1 + overlap)
     found = store.snapshot("main").scan(["id", "p/a", "p/b"]).read_all().to_pydict()
     assert found["p/a"] == found["p/b"] and None not in found["p/a"]
     assert [sample for sample, a in zip(found["id"], found["p/a"], strict=True) if a == -1] == finished
@@ -95,7 +99,9 @@ if __name__ == "__main__":
 
     def work():
         start.wait()
-        store.enrich("main", "p", KEYS, not_deterministic, batch_size=BATCH)
+        store.enrich(
+            "main", "p", KEYS, not_deterministic, batch_size=BATCH, overlap=bool(os.environ["OVERLAP"])
+        )
 
     with ThreadPoolExecutor(count) as pool:
         workers = [pool.submit(work) for _ in range(count)]
