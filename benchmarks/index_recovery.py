@@ -1,4 +1,4 @@
-"""The pause when all machines lose power, and a minority, with all holders of one share of the index, come back empty.
+"""The pause when all machines lose power, and a minority, with all holders of a share of the index, come back empty.
 
     python benchmarks/index_recovery.py local DIR [--nodes 13] [--rows 20000000 --rows 200000000]
     python benchmarks/index_recovery.py watch URL PIN
@@ -41,6 +41,7 @@ class Calls:
         self.old = pa.concat_tables([pa.table(it).slice(0, ROWS // 2 // shards) for it in firsts])
         self.ids, self.count = self.old["id"].to_pylist(), snapshot.count()
         store.create_branch(f"{self.run}/trunk", source=pin)
+        self.first = first_write(store)
 
     def connect(self):
         return hedgerow.connect(self.url, token=self.token)
@@ -48,6 +49,9 @@ class Calls:
     def branch(self, store):
         store.create_branch(name := f"{self.run}/{os.urandom(4).hex()}", source=self.pin)
         store.delete_branch(name)
+
+    def resubmit(self, store):
+        assert first_write(store) == self.first
 
     def scan(self, store):
         assert next(iter(store.snapshot(self.pin).scan(["id"])))["id"][0].as_py() == self.ids[0]
@@ -79,8 +83,14 @@ class Calls:
                 time.sleep(0.1)
             raise TimeoutError(call.__name__)
 
-        with ThreadPoolExecutor(4) as pool:
-            return dict(pool.map(wait_for, [self.branch, self.scan, self.look_up, self.cycle]))
+        with ThreadPoolExecutor(5) as pool:
+            return dict(pool.map(wait_for, [self.branch, self.resubmit, self.scan, self.look_up, self.cycle]))
+
+
+def first_write(store):
+    """Its op ids are archived a minute or two after it first runs."""
+    branch = store.create_branch("index-recovery", op_id="index-recovery/branch")
+    return branch.import_rows({"id": ["first"]}, op_id="index-recovery/write").id
 
 
 def command(*words, **options):
@@ -89,9 +99,9 @@ def command(*words, **options):
 
 
 def lose_power(folder, nodes):
-    """Returns the emptied machines. The others' files leave the page cache."""
+    """Returns the emptied machines, which had the old op ids too. The others' files leave the page cache."""
     map = local.current_map(folder)
-    names = [map.machine(it).name for it in map.index[-1].holders] + [it["name"] for it in nodes]
+    names = [map.machine(it).name for it in map.index[0].holders] + [it["name"] for it in nodes]
     victims = [*dict.fromkeys(names)][: (len(nodes) - 1) // 2]
     for node in nodes:
         for process in (supervisor := psutil.Process(node["pid"]), *supervisor.children(recursive=True)):
@@ -128,6 +138,7 @@ def run_locally(folder, nodes, sizes, quiet_seconds, check):
             cluster = json.loads((folder / "cluster.json").read_text())
             store, env = ("--store", cluster["url"]), os.environ | {"HEDGEROW_TOKEN": cluster["token"]}
             load = "--base", "b", "--rows", rows, "--load-only", "--payload-bytes", 0, "--ids", "ordered"
+            first_write(hedgerow.connect(cluster["url"], token=cluster["token"]))
             command("bench", *store, *load, env=env)
             calls = Calls(cluster["url"], cluster["token"], f"bench/base/b-ordered-0-at-{rows}")
             time.sleep(quiet_seconds)

@@ -42,7 +42,7 @@ _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
 _LOST_RETRY_SECONDS = 5
-_ASKED_SECONDS = 10
+_ASKED_SECONDS = 0.5
 """A lasting shard that has had no question for this long is a standby, and keeps new claims without hashing them."""
 _SPARE_SECONDS = 30
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
