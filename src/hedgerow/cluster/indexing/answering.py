@@ -37,6 +37,8 @@ class Answerer:
 
     async def answer(self, asked: Questions) -> Answers:
         self._feed.hear(asked.announced)
+        if asked.rivals:
+            self._feed.beat_seconds = asked.beat_seconds
         self._admit(upto := max([it.upto for it in asked.rivals] + [it.upto for it in asked.probes]))
         written = [self._written(each) for each in asked.rivals]
         message = _Message(

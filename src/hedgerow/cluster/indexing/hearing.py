@@ -29,6 +29,7 @@ _GRACE_SEGMENTS = 4 * BLOCK
 """Claims that this many segments have overtaken were lost, however lately their entry was read."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
 _LONGEST_PAUSE_SECONDS = 0.02
+_PAUSE_BEATS = 0.4
 
 
 class HearingFeed(Feed):
@@ -48,6 +49,8 @@ class HearingFeed(Feed):
         self._first = 0
         self.wanted = 0
         """The furthest segment that a question has needed."""
+        self.beat_seconds = 0.0
+        """That of the front which last asked about a write."""
         self._last_round = 0.0
         self.is_live = False
         """Whether it has got to the segments that were logged while it could hear."""
@@ -89,7 +92,9 @@ class HearingFeed(Feed):
         """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""
         if self._is_closed:
             raise Unavailable("that share of the index has moved")
-        least = min(_LONGEST_PAUSE_SECONDS, self._pass(first) * _PAUSE_SECONDS_A_SEGMENT)
+        least = min(_LONGEST_PAUSE_SECONDS, (taken := self._pass(first)) * _PAUSE_SECONDS_A_SEGMENT)
+        if self.is_live and 0 < taken < BLOCK:
+            least = max(least, self.beat_seconds * _PAUSE_BEATS)
         if (pause := self._last_round + least - self._now()) > 0:
             await asyncio.sleep(pause)
         self._last_round = self._now()

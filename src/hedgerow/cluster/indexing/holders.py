@@ -23,7 +23,7 @@ Answer = TypeVar("Answer")
 _HEDGE_SECONDS = 0.35
 _MARGIN_SECONDS = 0.01
 """A later holder must be this much quicker. One that is asked about every segment need not read the log."""
-_SLOW_SECONDS, _SLOW_BEATS = 0.05, 2
+_SLOW_SECONDS, _SLOW_BEATS = 0.05, 2.5
 """An answer is slow if it takes more than their sum."""
 _SHUNNED_SECONDS = 8
 """In a busy cluster the later holders hear in bulk, and would have to catch up. So a front leaves a holder only for

@@ -98,6 +98,8 @@ class Questions(Addressed, array_like=True, gc=False):
     """That of the caller's map. A holder that runs a stale store has the same incarnation, but another log."""
     announced: dict[str, bytes]
     """As in an `Announcement`."""
+    beat_seconds: float = 0
+    """That of the caller. Questions wait about as long for other fronts' claims, so the holder need not hurry."""
 
 
 class Crowd(Addressed, array_like=True, gc=False):

@@ -125,7 +125,7 @@ class Rounds:
             self._loop.call_soon(self._announcer.release_if_due)
         parts = self._parts if beat else self._quiet_parts
         asks = [
-            Ask(parts[slots], partial(self._with_claims, asked), partial(round.in_full, asked))
+            Ask(parts[slots], partial(self._with_claims, asked, beat), partial(round.in_full, asked))
             for slots, asked in round.questions.items()
         ]
         answers, failure = {}, None
@@ -138,8 +138,8 @@ class Rounds:
             if not asker.done():
                 asker.set_exception(failure) if failure else asker.set_result(answers)
 
-    def _with_claims(self, asked: Questions, node: Node) -> Questions:
-        return replace(asked, announced=self._announcer.take(asked.slots, node))
+    def _with_claims(self, asked: Questions, beat: float, node: Node) -> Questions:
+        return replace(asked, announced=self._announcer.take(asked.slots, node), beat_seconds=beat)
 
 
 def _append(items: list[protocol.Request], item: protocol.Request) -> int:
