@@ -34,6 +34,13 @@ class NoRuns:
     async def runs(self):
         return []
 
+    @property
+    def refs(self):
+        return self
+
+    async def get(self, key):
+        return [None]
+
 
 class Log:
     def __init__(self, length):

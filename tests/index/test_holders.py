@@ -90,6 +90,19 @@ def test_a_busy_front_keeps_to_the_first_holders_through_a_stall_but_leaves_a_sl
     simulate(story)
 
 
+def test_a_busy_front_wakes_no_other_holder_while_all_shares_are_slow(simulate, monkeypatch):
+    async def story(network):
+        keep_a_beat(monkeypatch)
+        working = asyncio.create_task(network.work([network.front(), network.front()] * 3, 25))
+        await asyncio.sleep(1)
+        before, network.delays = len(network.log), dict.fromkeys(network.servers, 0.2)
+        await working
+        asked = {name for name in network.servers if network.holding(name).feed.wanted > before}
+        assert asked == {it.holders[0] for it in network.map.index}
+
+    simulate(story)
+
+
 def test_a_batch_outlives_an_asker_and_fails_for_all(simulate, monkeypatch):
     async def story(network):
         keep_a_beat(monkeypatch)

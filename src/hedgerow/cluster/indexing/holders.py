@@ -28,6 +28,7 @@ _SLOW_SECONDS, _SLOW_BEATS = 0.05, 2.5
 _SHUNNED_SECONDS = 8
 """In a busy cluster the later holders hear in bulk, and would have to catch up. So a front leaves a holder only for
 this long after a failure, a long stall, or slow answers that outlasted a short one."""
+_RECENT_SECONDS = 1
 _FAILURE_SECONDS = 1
 
 
@@ -49,6 +50,8 @@ class Holders:
         self._slow_since: dict[str, float] = {}
         """When each holder gave the first of its latest answers, if those were all slow."""
         self._shunned_until: dict[str, float] = {}
+        self._latest: dict[str, float] = {}
+        """The seconds that each holder's last answer took."""
 
     def in_order(self, part: Part, beat_seconds: float = 0) -> Sequence[Node]:
         """The one that has lately been quickest comes first."""
@@ -139,9 +142,23 @@ class Holders:
         now, failure = self._now(), None if call.cancelled() else call.exception()
         seconds = _FAILURE_SECONDS if failure and not isinstance(failure, Absent) else now - began
         self._delays[node.name].end(now, seconds, is_peak=True)
+        if not (failure or call.cancelled()):
+            self._latest[node.name] = seconds
+            seconds -= self._common_seconds(node, now) if beat_seconds and seconds > _SLOW_SECONDS else 0
         if seconds <= _SLOW_SECONDS + _SLOW_BEATS * beat_seconds:
             self._slow_since.pop(node.name, None)
             return
         is_one_stall = began < self._slow_since.setdefault(node.name, now)
         if not (beat_seconds and is_one_stall and seconds < _HEDGE_SECONDS + beat_seconds):
             self._shunned_until[node.name] = now + _SHUNNED_SECONDS
+
+    def _common_seconds(self, node: Node, now: float) -> float:
+        """The least delay of the other holders that it asks. If all are slow, waking more only adds to the load."""
+        return min(
+            (
+                max(self._latest.get(name, 0), now - it.silent_since if it.calls else 0)
+                for name, it in self._delays.items()
+                if name != node.name and (it.calls or now < it.timed_at + _RECENT_SECONDS)
+            ),
+            default=0,
+        )
