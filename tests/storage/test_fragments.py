@@ -141,3 +141,10 @@ def test_k_follows_the_size_and_gives_way_to_f():
     assert [choose_k(4 << 20, 7, 7, live) for live in (14, 13, 8)] == [7, 6, 1]
     with pytest.raises(Unavailable):
         choose_k(1, 7, 7, 7)
+
+
+@pytest.mark.parametrize("size", [1, 64, 129, 1000, 70_000])
+@pytest.mark.parametrize("k", [2, 3, 7])
+def test_a_put_makes_the_same_fragments_as_repair(size, k):
+    name, every = stored(data := content(size), k, 2 * k)
+    assert [b"".join(parts) for parts in fragments.encode(name, data, k, range(2 * k))] == every

@@ -11,13 +11,10 @@ import ctypes
 from collections.abc import Mapping, Sequence
 from functools import cache, lru_cache
 
-import pyarrow as pa
-
-from hedgerow.storage.coding import isal
+from hedgerow.storage.coding import _native, isal
 from hedgerow.storage.objects import Bytes
 
 NUMBERS = 256
-_MOST_BYTES = (1 << 31) - 1
 _TABLE_BYTES = 32
 """For each coefficient."""
 
@@ -36,6 +33,12 @@ def compute(held: Mapping[int, Bytes], wanted: Sequence[int]) -> list[Bytes]:
         made = _multiply(_recipe(numbers, lacking), len(lacking), [held[number] for number in numbers])
         found.update(zip(lacking, made, strict=True))
     return [found[number] for number in wanted]
+
+
+def parity(pieces: Sequence[Bytes], count: int) -> list[memoryview]:
+    """`compute` for the first numbers after the k pieces, which is what a put needs."""
+    k = len(pieces)
+    return _multiply(_recipe(tuple(range(k)), tuple(range(k, k + count))), count, pieces)
 
 
 @lru_cache(1024)
@@ -64,17 +67,14 @@ def _tables(matrix: bytes, k: int) -> bytes:
 
 
 def _multiply(tables: bytes, count: int, inputs: Sequence[Bytes]) -> list[memoryview]:
-    buffers = [pa.py_buffer(each) for each in inputs]
-    size = buffers[0].size
-    if size > _MOST_BYTES or any(each.size != size for each in buffers):
-        raise ValueError("the inputs must have one length, under 2 GiB")
-    output = pa.allocate_buffer(count * size)
-    if size:
-        sources = (ctypes.c_void_p * len(buffers))(*[each.address for each in buffers])
-        targets = (ctypes.c_void_p * count)(*range(output.address, output.address + output.size, size))
-        _isal().ec_encode_data(size, len(buffers), count, tables, sources, targets)
-    view = memoryview(output).cast("B")
+    view = memoryview(_native.multiply(_encoder(), tables, count, list(inputs)))
+    size = len(view) // count
     return [view[at * size : (at + 1) * size] for at in range(count)]
+
+
+@cache
+def _encoder() -> int:
+    return ctypes.cast(_isal().ec_encode_data, ctypes.c_void_p).value or 0
 
 
 @cache

@@ -20,16 +20,14 @@ import struct
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Self
 
-from xxhash import xxh3_64_intdigest
-
+from hedgerow.storage.coding import _native
 from hedgerow.storage.coding.keys import WHOLE, Held, held_of, name_of
 from hedgerow.storage.coding.pieces import Cut
-from hedgerow.storage.objects import Bytes, Damaged, is_intact
+from hedgerow.storage.objects import NAME_LENGTH, Bytes, Damaged, is_intact
 
-_MAGIC = b"\xffhedgef1"
-_FIELDS = struct.Struct("<8s24sQBB6x")
-_SUM_BYTES = 8
-HEADER_BYTES = _FIELDS.size + 2 * _SUM_BYTES
+HEADER_BYTES = 64
+_SEALED_BYTES = 56
+_SIZE = struct.Struct("<32xQ")
 
 
 class Fragment(NamedTuple):
@@ -44,29 +42,26 @@ class Fragment(NamedTuple):
         """From the first `HEADER_BYTES` or more of what is kept under this key."""
         if len(stored) >= HEADER_BYTES:
             k, number = held_of(key)
-            found = cls(name_of(key), Cut(_FIELDS.unpack_from(stored)[2], k), number)
-            if k > 1 and found._sealed() == stored[: HEADER_BYTES - _SUM_BYTES]:
+            found = cls(name_of(key), Cut(_SIZE.unpack_from(stored)[0], k), number)
+            if k > 1 and found._header(b"")[:_SEALED_BYTES] == stored[:_SEALED_BYTES]:
                 return found
         raise Damaged(f"fragment {key} has a damaged header, or another's")
 
     def header(self, body: Bytes) -> bytes:
         if self.cut.k < 2 or len(body) != self.cut.body_bytes(self.number):
             raise ValueError(f"{len(body)} bytes are not the body of {self}")
-        seal = int.from_bytes((sealed := self._sealed())[-_SUM_BYTES:], "little")
-        return sealed + xxh3_64_intdigest(body, seal).to_bytes(_SUM_BYTES, "little")
+        return self._header(body)
 
-    def _sealed(self) -> bytes:
-        fields = _FIELDS.pack(_MAGIC, bytes.fromhex(self.name), *self.cut, self.number)
-        return fields + xxh3_64_intdigest(fields).to_bytes(_SUM_BYTES, "little")
+    def _header(self, body: Bytes) -> bytes:
+        return _native.header(bytes.fromhex(self.name), *self.cut, self.number, body)
 
 
 def encode(name: str, data: Bytes, k: int, numbers: Sequence[int]) -> list[list[Bytes]]:
     """What is kept as each of these numbers, in parts, so that to send it copies nothing."""
     if k == 1:
         return [[data] for _ in numbers]
-    cut = Cut(len(data), k)
-    bodies = zip(numbers, cut.encode(data, numbers), strict=True)
-    return [[Fragment(name, cut, number).header(body), body] for number, body in bodies]
+    binary, bodies = bytes.fromhex(name), zip(numbers, Cut(len(data), k).encode(data, numbers), strict=True)
+    return [[_native.header(binary, len(data), k, number, body), body] for number, body in bodies]
 
 
 def stored(name: str, data: Bytes, wanted: Sequence[Held]) -> list[bytes]:
@@ -75,12 +70,7 @@ def stored(name: str, data: Bytes, wanted: Sequence[Held]) -> list[bytes]:
 
 def is_sound(key: str, kept: Bytes) -> bool:
     """Whether these are all the bytes of a copy or a fragment, as it was written."""
-    if held_of(key) is WHOLE:
-        return is_intact(key, kept)
-    try:
-        return Fragment.parse(key, kept).header(memoryview(kept)[HEADER_BYTES:]) == kept[:HEADER_BYTES]
-    except (Damaged, ValueError):
-        return False
+    return _native.is_sound(bytes.fromhex(key), kept) if len(key) > NAME_LENGTH else is_intact(key, kept)
 
 
 def decodings(kept: Mapping[str, Bytes]) -> Iterator[Bytes]:

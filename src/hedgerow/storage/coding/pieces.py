@@ -60,7 +60,11 @@ class Cut(NamedTuple):
         if len(data) != self.size_bytes:
             raise ValueError(f"{len(data)} bytes are not the object of {self}")
         view, piece = memoryview(data), self.piece_bytes
-        return self.rebuild({n: view[n * piece : (n + 1) * piece] for n in range(self.k)}, numbers)
+        pieces: list[Bytes] = [view[n * piece : (n + 1) * piece] for n in range(self.k)]
+        if 1 < self.k < len(numbers) <= codec.NUMBERS and numbers == range(len(numbers)):
+            filled = [_filled(it, piece) for it in pieces]
+            return [*pieces, *codec.parity(filled, len(numbers) - self.k)]
+        return self.rebuild(dict(enumerate(pieces)), numbers)
 
     def stretches(self, offset: int, length: int) -> list[Stretch]:
         """Where a range of the object lies, in order. A healthy read joins these ranges of the bodies."""
@@ -85,13 +89,17 @@ class Cut(NamedTuple):
         for number in sorted(held)[: self.k]:
             if len(body := held[number]) != length(number):
                 raise ValueError(f"fragment {number} of {self} gave {len(body)} bytes for {columns}")
-            filled[number] = body if len(body) == len(columns) else bytes(body).ljust(len(columns), b"\0")
+            filled[number] = _filled(body, len(columns))
         made = codec.compute(filled, numbers)
         return [memoryview(body)[: length(number)] for number, body in zip(numbers, made, strict=True)]
 
     def decode(self, held: Mapping[int, Bytes]) -> bytes:
         """The object, from any k whole bodies. The caller compares it with its name."""
         return b"".join(self.rebuild(held, range(self.k)))
+
+
+def _filled(body: Bytes, length: int) -> Bytes:
+    return body if len(body) == length else b"".join([body, bytes(length - len(body))])
 
 
 def _divide_up(amount: int, divisor: int) -> int:
