@@ -24,3 +24,21 @@ def test_repair_slows_down_for_the_index_but_never_stops(is_starved):
 
     settings = {"_times": times.__next__, "_FRESH_SECONDS": 3600}
     simulate(0, "a b", story, [(haste, *it) for it in settings.items()])
+
+
+@pytest.mark.parametrize("emptied", ["e", "de"])
+def test_a_refill_does_not_give_way_while_no_further_failure_is_allowed(emptied):
+    async def story(world):
+        await world.start()
+        for number in range(20):
+            await world.machines["a"].objects.put(object_name(1, data := bytes([number])), data)
+        for machine in (machines := [world.machines[id] for id in emptied]):
+            await machine.crash()
+            machine.lose_disk(to_old=False)
+        world.patch(haste, "_is_hurried", lambda node: True)
+        for machine in machines:
+            machine.start()
+        await asyncio.sleep(10)
+        assert [it.is_whole() for it in machines] == ([False] if emptied == "e" else [True, True])
+
+    simulate(0, "a b c d e", story)

@@ -6,9 +6,10 @@ only those, and the links into earlier ones.
 What it cannot read is neither passed nor reported as lost. Unless a proven loss explains it, it raises `Unavailable`.
 """
 
+import asyncio
 import time
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import filterfalse
@@ -44,13 +45,14 @@ from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer
 from hedgerow.format.published import names_from
 from hedgerow.format.segment import Segment
-from hedgerow.storage.copies import Mending, NotingLosses, Verdict, verify_copies
+from hedgerow.storage.copies import Copies, Mending, NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost, epoch_of, hash_of
 from hedgerow.util.tasks import abandon, finish, map_limited, spawn
 
 MAX_FINDINGS = 1000
 _PACKS_A_STEP = 20_000
 _EPOCHS_A_STEP = 1000
+_EPOCHS_AT_ONCE = 4
 _SEGMENTS_AT_ONCE = 1024
 
 
@@ -83,6 +85,18 @@ class _Step(NamedTuple):
     segments: dict[int, Segment]
     left: Progress
     """With the links into earlier epochs."""
+
+
+class _Verified(NamedTuple):
+    """What is stored of one epoch."""
+
+    held: set[str]
+    upkeep: set[str]
+    """As it was known before the objects were verified."""
+    found: dict[str, Copies]
+    """Of those that are held, and do not ride."""
+    listed: list[str]
+    unreached: dict[str, Copies]
 
 
 class _Check:
@@ -192,23 +206,40 @@ class _Check:
             abandon([reading])
 
     async def _verify_step(self, step: _Step, stored: set[int]) -> None:
-        is_spared = await sparing.spared(self._engine)
+        """The holders verify a few epochs at once. They are judged in order."""
+        is_spared, objects = await sparing.spared(self._engine), self._engine.objects
         own = (epoch for epoch in step.epochs if epoch in stored or self._upkeep.hashes(epoch))
-        for epoch in sorted({*(due := set(filter(self._is_due, own))), *step.held}):
-            before, held = self._totals(), step.held.get(epoch, set())
-            held |= self._upkeep.of(epoch) if epoch in due else set()
-            await self._verify(sorted(held), epoch, step.riding)
-            listed = await self._engine.objects.names(epoch) if epoch in due else []
-            await self._verify_unreached(sorted(set(listed) - held))
-            if epoch < self._closed:
-                earlier = names_from(epoch, self._orphans.pop(epoch, b""))
-                orphans = earlier.union(filterfalse(is_spared, listed)) - held - self._counts.of(epoch)
-                self._report.orphaned += len(orphans) - len(earlier)
-                if orphans:
-                    self._orphans[epoch] = b"".join(map(hash_of, orphans))
-                sums = zip(self._done, self._totals(), before, strict=True)
-                self._done = [done + new - old for done, new, old in sums]
+        due = set(filter(self._is_due, own))
+        order, ahead = sorted({*due, *step.held}), deque[asyncio.Task[_Verified]]()
+
+        async def look(epoch: int) -> _Verified:
+            upkeep = self._upkeep.of(epoch)
+            held = step.held.get(epoch, set()) | (upkeep if epoch in due else set())
+            found = await verify_copies(objects, sorted(held - step.riding))
+            listed = await objects.names(epoch) if epoch in due else []
+            unreached = sorted(set(listed) - held) if isinstance(objects, Mending) else []
+            return _Verified(held, upkeep, found, listed, await verify_copies(objects, unreached))
+
+        try:
+            for at, epoch in enumerate(order):
+                ahead.extend(spawn(look(it)) for it in order[at + len(ahead) : at + _EPOCHS_AT_ONCE])
+                await self._judge_epoch(epoch, await ahead.popleft(), is_spared)
+        finally:
+            abandon(ahead)
         await self._test_index(step.segments)
+
+    async def _judge_epoch(self, epoch: int, verified: _Verified, is_spared: Callable[[str], bool]) -> None:
+        before, held, listed = self._totals(), verified.held, verified.listed
+        await self._judge_held(epoch, verified)
+        self._judge_unreached(verified.unreached)
+        if epoch < self._closed:
+            earlier = names_from(epoch, self._orphans.pop(epoch, b""))
+            orphans = earlier.union(filterfalse(is_spared, listed)) - held - self._counts.of(epoch)
+            self._report.orphaned += len(orphans) - len(earlier)
+            if orphans:
+                self._orphans[epoch] = b"".join(map(hash_of, orphans))
+            sums = zip(self._done, self._totals(), before, strict=True)
+            self._done = [done + new - old for done, new, old in sums]
 
     async def _conclude(self) -> None:
         await self._explain_stops()
@@ -366,7 +397,7 @@ class _Check:
         except Unavailable as error:
             if not isinstance(error, Lost) and not await mark.is_lost(self._engine, name):
                 raise
-            self._unread[name] = error  # `_verify` reports it.
+            self._unread[name] = error  # `_judge_held` reports it.
             return []
 
     async def _report_unrecorded(self) -> None:
@@ -402,12 +433,11 @@ class _Check:
         async for name in mark.upkeep(self._engine, self._swept):
             found.add(name)
 
-    async def _verify(self, names: Sequence[str], epoch: int, riding: set[str]) -> None:
+    async def _judge_held(self, epoch: int, verified: _Verified) -> None:
         """The packs that ride in the refs were hashed when they were read."""
-        found = await verify_copies(self._engine.objects, [name for name in names if name not in riding])
-        self._report.objects += len(riding.intersection(names))
-        upkeep = self._upkeep.of(epoch)
-        if self._is_complete and any(not found[name].is_readable for name in upkeep.intersection(names)):
+        found, upkeep = verified.found, verified.upkeep
+        self._report.objects += len(verified.held) - len(found)
+        if self._is_complete and any(not found[name].is_readable for name in upkeep.intersection(found)):
             await self._follow("the archive", self._find_upkeep)
             replaced = upkeep - self._upkeep.of(epoch) if self._is_complete else set()
             found = {name: copies for name, copies in found.items() if name not in replaced}
@@ -429,15 +459,14 @@ class _Check:
             elif copies.missing or copies.unreachable or not copies.is_covered:
                 self._report.short_of_copies += 1
 
-    async def _verify_unreached(self, names: Sequence[str]) -> None:
+    def _judge_unreached(self, found: Mapping[str, Copies]) -> None:
         """A pin by id, or newer refs, may yet need them. So they are mended like any other, if they can be."""
-        if isinstance(self._engine.objects, Mending):
-            for name, copies in (await verify_copies(self._engine.objects, names)).items():
-                if copies.is_readable and copies.damaged:
-                    self._report.damaged += 1
-                    self._note(Finding("damaged", name, copies.describe()))
-                elif copies.is_gone and copies.state == "lost":
-                    self._remains.add(name)
+        for name, copies in found.items():
+            if copies.is_readable and copies.damaged:
+                self._report.damaged += 1
+                self._note(Finding("damaged", name, copies.describe()))
+            elif copies.is_gone and copies.state == "lost":
+                self._remains.add(name)
 
     async def _call_for_a_collection(self, are_counts_lost: bool) -> None:
         """Until one has freed the remains, `status` cannot tell them from a loss. Lost counts are made again."""

@@ -63,20 +63,19 @@ def coverage(map: Map, epoch: int, reports: Mapping[str, Report]) -> Coverage:
 
 
 def covers(map: Map, zones: Mapping[str, str], holders: Mapping[str, Held]) -> bool:
-    """Whether the state is "covered", if each of these has one sound fragment. It is quick in the usual case of a put.
+    """Whether the state is "covered", if each of these has one sound fragment.
 
     `zones` are those of the last layout's machines, by id.
     """
-    ks, numbers = zip(*holders.values(), strict=True)
-    if len(set(ks)) == 1 and len(set(numbers)) == len({zones[id] for id in holders if id in zones}) == len(
-        ks
-    ):
-        return len(ks) >= int(ks[0]) + map.layout.f
-    return coverage(map, 0, {id: Report([held]) for id, held in holders.items()}).state == "covered"
+    return _spare_failures({id: (it,) for id, it in holders.items() if id in zones}, zones) >= map.layout.f
 
 
 def _spare_failures(sound: Mapping[str, Collection[Held]], zones: Mapping[str, str]) -> int:
     """Each k counts apart, and each zone and number once. It may be too low where either repeats, never too high."""
+    if len(held := {it for fragments in sound.values() for it in fragments}) > 1:
+        ks, holders = {k for k, _ in held}, [zones[id] for id, fragments in sound.items() for _ in fragments]
+        if len(ks) == 1 and len(held) == len(holders) == len(set(holders)):  # As a put leaves them.
+            return max(len(held) - min(ks), -1)
     copies, coded = set[str](), defaultdict[int, dict[int, set[str]]](dict)
     for id, fragments in sound.items():
         for k, number in fragments:

@@ -1,11 +1,12 @@
 """While the index is computed again on a machine that lacks processors, repair and moves give way.
 
 All writes wait for the index. The work is the same in either order, so repair ends little later.
+But a refill does not give way while the cluster can take no further failure.
 """
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -28,10 +29,10 @@ def hurrying(node: Node) -> Iterator[None]:
             _note(node).touch()
 
 
-async def give_way(node: Node) -> None:
+async def give_way(node: Node, is_urgent: Callable[[], bool] = bool) -> None:
     """Before a step of the keeper's."""
     for _ in range(_LONGEST_REST_SECONDS):
-        if not _is_hurried(node):
+        if not _is_hurried(node) or is_urgent():
             return
         await asyncio.sleep(1)
 

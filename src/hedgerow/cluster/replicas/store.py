@@ -39,11 +39,14 @@ from hedgerow.storage.gathering import Gathering, Wanted
 from hedgerow.storage.naming import Choosing
 from hedgerow.storage.objects import Bytes, Local, Objects, Partial, Place, Span
 from hedgerow.storage.reserve import is_nearly_full
+from hedgerow.util.tasks import map_limited
 
 DELETE_BATCH = 5000
 VERIFY_BATCH = 256
 _MOST_VERIFIED = 4096
 _VERIFY_SECONDS = 1.0
+_VERIFIED_AT_ONCE = 3
+"""Batches. The disks read some while this process judges another."""
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -132,17 +135,30 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node verify what it has of these objects. What is damaged is then repaired."""
-        found, distinct = dict[str, Copies](), list(dict.fromkeys(names))
+        found, left = dict[str, Copies](), list(dict.fromkeys(reversed(names)))
         count, clock = VERIFY_BATCH, asyncio.get_running_loop().time
-        while batch := distinct[len(found) : len(found) + count]:
-            began = clock()
+
+        async def verify_next() -> None:
+            nonlocal count
+            batch, began = left[: -count - 1 : -1], clock()
+            del left[-count:]
             findings = await self._inquiry.find(
                 REPORT, batch, suspects=suspects(self._peers) if found else ()
             )
             # Each call syncs a log and reads it from the disk again, so small objects go in larger batches.
             count = min(4 * count, _MOST_VERIFIED) if clock() - began < _VERIFY_SECONDS else VERIFY_BATCH
-            found |= {name: _copies(self._placement(), name, findings[name]) for name in batch}
-        return found
+            found.update((name, _copies(self._placement(), name, findings[name])) for name in batch)
+
+        async def verify_rest(_: int) -> None:
+            while left:
+                await verify_next()
+
+        if left:
+            await (
+                verify_next()
+            )  # It shows which machines are away, so that the others need not wait for them.
+            await map_limited(verify_rest, range(_VERIFIED_AT_ONCE * bool(left)))
+        return {name: found[name] for name in names}
 
     async def remains(self, names: Sequence[str]) -> list[str]:
         unwell = [

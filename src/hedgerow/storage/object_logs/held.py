@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import groupby
+from itertools import chain, groupby
 from typing import NamedTuple
 
 from hedgerow.storage.cached_pages import read_past
@@ -80,7 +80,7 @@ class HeldObjects(LoggedObjects):
     def _verify(self, epoch: int, keys: list[str], looked: Looked) -> None:
         def intact(listing: Listing) -> set[bytes]:
             found = listing.find_many(set(map(hash_of, keys)))
-            return {digest for digest, records in found.items() if any(map(listing.log.is_intact, records))}
+            return {record.digest for record in listing.log.intact(chain(*found.values()))}
 
         logged = self._with_log(epoch, intact) or set()
         for key in keys:

@@ -179,7 +179,8 @@ class Listing:
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
         ends = (entries["offset"] & _OFFSET_MASK) + entries["length"] + HEADER_BYTES + SEAL_BYTES
         records = sorted(map(_record, entries[ends > length].tolist()), key=lambda record: record.offset)
-        return [record.digest for record in records if not self.log.is_intact(record)]
+        intact = set(self.log.intact(records))
+        return [record.digest for record in records if record not in intact]
 
     def note_synced(self) -> None:
         os.fdatasync(self.log.descriptor)

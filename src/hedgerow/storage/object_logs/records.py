@@ -10,6 +10,7 @@ import os
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from operator import attrgetter
 from typing import NamedTuple
 
 from xxhash import xxh3_64_digest
@@ -91,6 +92,21 @@ def glance(header: Bytes, offset: int) -> Record | None:
     return Record(digest, offset, length) if magic == _MAGIC and length <= LARGEST_BYTES else None
 
 
+def _runs(
+    records: Iterable[Record], gap_bytes: int, most_bytes: int
+) -> Iterator[tuple[int, int, list[Record]]]:
+    """Records that lie close together, in order, with their start and end."""
+    start, end, run = 0, 0, list[Record]()
+    for record in sorted(records, key=attrgetter("offset")):
+        if run and (record.offset > end + gap_bytes or record.end > start + most_bytes):
+            yield start, end, run
+            run = []
+        start, end = (start, max(end, record.end)) if run else (record.offset, record.end)
+        run.append(record)
+    if run:
+        yield start, end, run
+
+
 @contextmanager
 def locked(descriptor: int) -> Iterator[bool]:
     """Take the exclusive lock if it is free, and say whether it was."""
@@ -139,14 +155,32 @@ class LogFile:
         """A part of the object, or with no length all of it, unless the record around it is damaged."""
         if length is not None:
             return self.read(record.start + offset, min(length, record.length - offset))
-        data = memoryview(self.read(record.offset, record.end - record.offset))
+        return self._object_in(record, memoryview(self.read(record.offset, record.end - record.offset)))
+
+    def _object_in(self, record: Record, data: memoryview) -> Bytes | None:
         header = bytes(data[:HEADER_BYTES])
         if self._parse(header, record.offset) != record or data[-SEAL_BYTES:] != header[-SEAL_BYTES:]:
             return None
         return data[HEADER_BYTES:-SEAL_BYTES]
 
     def is_intact(self, record: Record) -> bool:
-        data = self.read_object(record)
+        return self._is_sound(record, self.read_object(record))
+
+    def intact(self, records: Iterable[Record]) -> Iterator[Record]:
+        """Those for which `is_intact` holds, in the log's order. Neighbours share one read."""
+        for start, end, run in _runs(records, _SEARCH_BYTES, LARGEST_BYTES):
+            data = memoryview(b"")
+            with suppress(OSError):  # A bad sector spoils only the record that has it.
+                data = memoryview(os.pread(self.descriptor, end - start, start))
+            for it in run:
+                if it.end - start > len(data):
+                    found = self.read_object(it)
+                else:
+                    found = self._object_in(it, data[it.offset - start : it.end - start])
+                if self._is_sound(it, found):
+                    yield it
+
+    def _is_sound(self, record: Record, data: Bytes | None) -> bool:
         return data is not None and is_sound(epoch_prefix(self.epoch) + record.digest.hex(), data)
 
     def walk(self, start: Position) -> Iterator[tuple[Record, Position | None]]:
@@ -195,8 +229,8 @@ class LogFile:
     def settle(self, records: Iterable[Record]) -> None:
         """Make the next reads of these show what the disk has. The cache keeps what a failed write left there."""
         os.fdatasync(self.descriptor)
-        for record in records:
-            start, end = record.offset // _FOLIO_BYTES, -(-record.end // _FOLIO_BYTES)
+        for first, last, _ in _runs(records, 0, self.size):
+            start, end = first // _FOLIO_BYTES, -(-last // _FOLIO_BYTES)
             extent = start * _FOLIO_BYTES, (end - start) * _FOLIO_BYTES
             os.posix_fadvise(self.descriptor, *extent, os.POSIX_FADV_DONTNEED)
 

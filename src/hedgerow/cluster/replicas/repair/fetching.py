@@ -4,6 +4,7 @@ A node that offers a copy gives it. One that offers a fragment makes ours, so th
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 from hedgerow.cluster.calls.peers import Peers
@@ -33,6 +34,8 @@ def is_full(disk: Disk) -> bool:
 
 class Fetcher:
     def __init__(self, disk: Disk, peers: Peers, catalog: CatalogThread, maker: Maker) -> None:
+        self.is_urgent: Callable[[], bool] = bool
+        """Whether objects that it lacks may outlast no further failure."""
         self._disk = disk
         self._peers = peers
         self._catalog = catalog
@@ -46,7 +49,7 @@ class Fetcher:
 
         async def fetch_batch(batch: Entries) -> None:
             async with self._turns:
-                await give_way(self._peers.live.me)
+                await give_way(self._peers.live.me, self.is_urgent)
                 ours, ended = (
                     [key for key in unpack(batch) if key in lacking and key not in self._taken],
                     asyncio.Event(),

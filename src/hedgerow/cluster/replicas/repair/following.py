@@ -130,6 +130,12 @@ class Follower:
     def is_anyone_catching_up(self) -> bool:
         return any(source.answers and not source.is_whole for source in self.sources)
 
+    def is_at_last_margin(self) -> bool:
+        """Whether this node has yet to catch up, and with it f zones may lack what they acknowledged."""
+        zones = self._map.zones()
+        failed = {zones[it.node.id] for it in self.sources if not (it.answers and it.is_whole)}
+        return not self._whole.is_set() and len({zones.get(self._me), *failed}) >= self._map.layout.f
+
     def followed(self) -> dict[str, Cursor]:
         return {source.node.id: source.kept for source in self.sources}
 
