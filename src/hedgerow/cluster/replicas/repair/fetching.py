@@ -4,6 +4,7 @@ A node that offers a copy gives it. One that offers a fragment makes ours, so th
 """
 
 import asyncio
+import random
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -66,8 +67,12 @@ class Fetcher:
                     ended.set()
 
         lacking.update(unpack(wanted))
+        if len(runs := batches(wanted)) > BATCHES_A_SOURCE:
+            runs = random.sample(
+                runs, len(runs)
+            )  # Others who catch up then ask for other objects, and we get ours.
         while lacking:
-            await map_limited(fetch_batch, batches(wanted), BATCHES_A_SOURCE)
+            await map_limited(fetch_batch, runs, BATCHES_A_SOURCE)
             for key in sorted(lacking):
                 if ended := self._taken.get(key):
                     await ended.wait()
@@ -81,7 +86,9 @@ class Fetcher:
         given = await sound(given)
         if failed := [key for key in keys if key not in given]:
             given |= await self._maker.make(failed)
-        await self._store(given)
+        # Another's maker may have given us some meanwhile, and a log would keep both records.
+        arrived = await asyncio.to_thread(self._disk.objects.holding, coded) if coded else ()
+        await self._store({key: data for key, data in given.items() if key not in arrived})
         if failed := [key for key in failed if key not in given]:
             await self._leave_traces(failed)
 

@@ -15,6 +15,7 @@ from hedgerow.cluster.replicas.repair.making import Maker, sound
 from hedgerow.cluster.replicas.repair.messages import Gift, Receipt, Versioned
 from hedgerow.cluster.replicas.repair.placing import digest
 from hedgerow.cluster.replicas.repair.rooms import rooms_of
+from hedgerow.cluster.replicas.repair.sharing import Sharer
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import name_of
 from hedgerow.storage.cold import putting_cold
@@ -73,7 +74,7 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
     return {
         **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
         **messages.LIST.served_by(lambda request: asyncio.to_thread(list_page, disk, request)),
-        **messages.MAKE.served_by(maker.make),
+        **messages.MAKE.served_by(Sharer(peers, maker).make),
         **messages.GIVE.served_by(give),
         **messages.READ_BACK.served_by(read_back),
         **messages.DROP.served_by(drop),

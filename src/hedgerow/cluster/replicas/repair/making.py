@@ -159,9 +159,14 @@ class Maker:
 
     async def make(self, keys: list[str]) -> dict[str, bytes]:
         """What is to be stored under each of these keys, leaving out those whose objects cannot be read."""
+        _, objects = await self.find(keys)
+        return await offload(sum(map(len, objects.values())), encoded, objects, keys)
+
+    async def find(self, keys: list[str]) -> tuple[dict[str, Sighting], dict[str, Bytes]]:
+        """By name, who has what of these keys' objects, and those that can be read."""
         sightings = await self.look(self._peers.live.map, sorted(set(map(name_of, keys))))
         objects, _ = await self.read({name: it for name, it in sightings.items() if decoding(it.holdings)})
-        return await offload(sum(map(len, objects.values())), encoded, objects, keys)
+        return sightings, objects
 
     def _sources(self, name: str, sighting: Sighting) -> dict[str, str]:
         """By key, the machines to read. Pieces come before parity."""

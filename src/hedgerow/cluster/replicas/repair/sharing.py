@@ -1,0 +1,62 @@
+"""Makes the fragments that a keeper asks for, and with them those of other owners who are catching up.
+
+To make one fragment is to read all of its object. So several empty disks are refilled for the price of one.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.replicas.placement import slot_of
+from hedgerow.cluster.replicas.repair.making import Maker, Sighting, encoded
+from hedgerow.cluster.replicas.repair.messages import GIVE, Gift
+from hedgerow.errors import Unavailable
+from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
+from hedgerow.util.tasks import offload, spawn
+
+UNANSWERED_BYTES = 16 << 20
+"""A machine that has yet to take so much gets no more. It asks for what it still lacks."""
+
+
+class Sharer:
+    def __init__(self, peers: Peers, maker: Maker) -> None:
+        self._peers = peers
+        self._maker = maker
+        self._unanswered_bytes: Counter[str] = Counter()
+
+    async def make(self, keys: list[str]) -> dict[str, bytes]:
+        """As `Maker.make`."""
+        map = self._peers.live.map
+        sightings, objects = await self._maker.find(keys)
+        others = self._others(map, [key for key in keys if name_of(key) in objects], sightings)
+        wanted = [*keys, *(key for own in others.values() for key in own)]
+        made = await offload(sum(len(it) for it in objects.values()), encoded, objects, wanted)
+        for id, own in others.items():
+            spawn(self._give(id, {key: made[key] for key in own}))
+        return {key: made[key] for key in keys if key in made}
+
+    def _others(self, map: Map, keys: list[str], sightings: Mapping[str, Sighting]) -> dict[str, list[str]]:
+        """By id, the keys that they would ask for. During a move, only movers give."""
+        others, asked = defaultdict[str, list[str]](list), set(keys)
+        for key in keys if len(map.layouts) == 1 else ():
+            sighting, k = sightings[name := name_of(key)], held_of(key).k
+            for number, id in enumerate(map.layout.owners(slot_of(name), k)):
+                lacks = (
+                    id not in sighting.whole and sighting.holdings.get(id) == [] and not sighting.is_deleted
+                )
+                is_wanted = lacks and (own := key_of(name, Held(k, number))) not in asked
+                if is_wanted and self._unanswered_bytes[id] < UNANSWERED_BYTES:
+                    others[id].append(own)
+                    asked.add(own)
+        return others
+
+    async def _give(self, id: str, stored: dict[str, bytes]) -> None:
+        self._unanswered_bytes[id] += (size_bytes := sum(map(len, stored.values())))
+        try:
+            with suppress(Unavailable):
+                gift = Gift(stored, False, [], dict.fromkeys(stored, "adds"))
+                await GIVE.call(self._peers, self._peers.live.node(id), gift)
+        finally:
+            self._unanswered_bytes[id] -= size_bytes

@@ -1,0 +1,35 @@
+"""Several empty disks are refilled at once."""
+
+from replica_world import SMALL_PIECES, simulate
+from test_coded_objects import NINE
+
+from hedgerow.cluster.replicas import names
+from hedgerow.cluster.replicas.messages import FETCH
+from hedgerow.storage.objects import object_name
+
+OBJECTS, OBJECT_BYTES = 300, 8000
+
+
+def bytes_read_to_refill(emptied):
+    async def story(world):
+        await world.start()
+        for _ in range(OBJECTS):
+            data = world.random.randbytes(OBJECT_BYTES)
+            await world.machines["a"].objects.put(object_name(1, data), data)
+        machines = [world.machines[id] for id in emptied]
+        before = [it.held_keys() for it in machines]
+        for machine in machines:
+            await machine.crash()
+            machine.lose_disk(to_old=False)
+        for machine in machines:
+            machine.start()
+        await world.until(lambda: all(it.is_whole() for it in machines))
+        assert [it.held_keys() for it in machines] == before
+        assert sum(it.stored_bytes() for it in machines) < 1.25 * sum(map(len, before)) * OBJECT_BYTES / 4
+        return sum(it.received.get(FETCH.name, 0) for it in world.machines.values())
+
+    return simulate(0, NINE, story, [*SMALL_PIECES, (names, "BATCH_BYTES", OBJECT_BYTES)], is_coded=True)
+
+
+def test_an_object_is_read_about_once_for_all_who_lack_a_fragment():
+    assert bytes_read_to_refill("fghi") < 1.6 * bytes_read_to_refill("i")
