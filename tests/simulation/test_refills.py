@@ -28,7 +28,7 @@ def bytes_read_to_refill(emptied):
         assert sum(it.stored_bytes() for it in machines) < 1.25 * sum(map(len, before)) * OBJECT_BYTES / 4
         return sum(it.received.get(FETCH.name, 0) for it in world.machines.values())
 
-    return simulate(0, NINE, story, [*SMALL_PIECES, (names, "BATCH_BYTES", OBJECT_BYTES)], is_coded=True)
+    return simulate(0, NINE, story, [*SMALL_PIECES, (names, "BATCH_BYTES", OBJECT_BYTES // 4)], is_coded=True)
 
 
 def test_an_object_is_read_about_once_for_all_who_lack_a_fragment():

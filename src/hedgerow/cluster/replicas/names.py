@@ -101,9 +101,9 @@ def by_epoch(entries: Entries) -> list[tuple[int, Entries]]:
     return list(zip(epochs.tolist(), np.split(entries, starts)[1:], strict=True))
 
 
-def batches(entries: Entries) -> list[Entries]:
-    """Runs of entries whose whole objects are about `BATCH_BYTES` together."""
-    starts = np.cumsum(sizes := lengths_of(entries) * ks_of(entries)) - sizes
+def batches(entries: Entries, times: int = 1) -> list[Entries]:
+    """Runs of about `BATCH_BYTES`, whose whole objects are at most so many `times` that."""
+    starts = np.cumsum(sizes := lengths_of(entries) * np.maximum(ks_of(entries), times) // times) - sizes
     return np.split(entries, np.flatnonzero(np.diff(starts // BATCH_BYTES)) + 1) if len(entries) else []
 
 

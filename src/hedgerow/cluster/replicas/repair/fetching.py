@@ -7,11 +7,12 @@ import asyncio
 import random
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import compress
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.haste import give_way
-from hedgerow.cluster.replicas.names import Entries, batches, unpack
+from hedgerow.cluster.replicas.names import Entries, batches, joined, lengths_of, unpack
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import unheard
 from hedgerow.cluster.replicas.repair.making import Maker, sound
@@ -25,12 +26,18 @@ from hedgerow.util.tasks import map_limited
 
 BATCHES_AT_ONCE = 8
 BATCHES_A_SOURCE = 2
+_OBJECT_BATCHES = 4
+"""A batch of fragments may be made from so many batches of whole objects."""
 MOST_PUT_OFF = 1000
 """Beyond this many keys that wait for the keeper, a failure is no fault of single objects."""
 
 
 def is_full(disk: Disk) -> bool:
     return disk.objects.room() < LEAST_ROOM_BYTES
+
+
+def _bytes_of(entries: Entries) -> int:
+    return int(lengths_of(entries).sum())
 
 
 class Fetcher:
@@ -48,31 +55,39 @@ class Fetcher:
     async def fetch(self, node: Node, wanted: Entries, lacking: set[str]) -> None:
         """Each key is in `lacking` until we have it or a trace of it, or know that nobody needs it."""
 
-        async def fetch_batch(batch: Entries) -> None:
-            async with self._turns:
-                await give_way(self._peers.live.me, self.is_urgent)
-                ours, ended = (
-                    [key for key in unpack(batch) if key in lacking and key not in self._taken],
-                    asyncio.Event(),
-                )
-                self._taken.update(dict.fromkeys(ours, ended))
-                try:
-                    still = unpack(await self._catalog.call(Catalog.lacking, batch)) if ours else ()
-                    if keys := [key for key in still if self._taken.get(key) is ended]:
-                        await self._bring(node, keys)
-                    lacking.difference_update(ours)
-                finally:
-                    for key in ours:
-                        del self._taken[key]
-                    ended.set()
+        async def fetch_batch(runs: list[Entries]) -> None:
+            """Much of a run may have come by other ways, and a thin batch makes as many calls as a full one."""
+            batch, ours, ended = wanted[:0], list[str](), asyncio.Event()
+            try:
+                while runs and _bytes_of(batch) < _bytes_of(runs[-1]) / 2:
+                    keys = unpack(run := runs.pop())
+                    are_free = [key in lacking and key not in self._taken for key in keys]
+                    ours += (free := list(compress(keys, are_free)))
+                    self._taken.update(dict.fromkeys(free, ended))
+                    if free:
+                        batch = joined([batch, await self._catalog.call(Catalog.lacking, run[are_free])])
+                if len(batch):
+                    await self._bring(node, sorted(unpack(batch)))
+                lacking.difference_update(ours)
+            finally:
+                for key in ours:
+                    del self._taken[key]
+                ended.set()
+
+        async def fetch_runs(runs: list[Entries]) -> None:
+            while runs:
+                async with self._turns:
+                    await give_way(self._peers.live.me, self.is_urgent)
+                    await fetch_batch(runs)
 
         lacking.update(unpack(wanted))
-        if len(runs := batches(wanted)) > BATCHES_A_SOURCE:
-            runs = random.sample(
-                runs, len(runs)
-            )  # Others who catch up then ask for other objects, and we get ours.
         while lacking:
-            await map_limited(fetch_batch, runs, BATCHES_A_SOURCE)
+            runs = batches(wanted, _OBJECT_BATCHES)[::-1]
+            if (
+                len(runs) > BATCHES_A_SOURCE
+            ):  # Others who catch up then ask for other objects, and we get ours.
+                runs = random.sample(runs, len(runs))
+            await map_limited(fetch_runs, [runs] * min(len(runs), BATCHES_A_SOURCE))
             for key in sorted(lacking):
                 if ended := self._taken.get(key):
                     await ended.wait()

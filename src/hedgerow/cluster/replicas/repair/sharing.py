@@ -16,7 +16,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
 from hedgerow.util.tasks import offload, spawn
 
-UNANSWERED_BYTES = 16 << 20
+UNANSWERED_BYTES = 32 << 20
 """A machine that has yet to take so much gets no more. It asks for what it still lacks."""
 
 
