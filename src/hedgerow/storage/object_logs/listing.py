@@ -179,8 +179,7 @@ class Listing:
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
         ends = (entries["offset"] & _OFFSET_MASK) + entries["length"] + HEADER_BYTES + SEAL_BYTES
         records = sorted(map(_record, entries[ends > length].tolist()), key=lambda record: record.offset)
-        intact = set(self.log.intact(records))
-        return [record.digest for record in records if record not in intact]
+        return [record.digest for record in records if not self.log.is_intact(record)]
 
     def note_synced(self) -> None:
         os.fdatasync(self.log.descriptor)
