@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
@@ -157,16 +157,17 @@ class Maker:
             keys = keys[len(answers) :]
         return found
 
-    async def make(self, keys: list[str]) -> dict[str, bytes]:
-        """What is to be stored under each of these keys, leaving out those whose objects cannot be read."""
-        _, objects = await self.find(keys)
-        return await offload(sum(map(len, objects.values())), encoded, objects, keys)
+    async def make(
+        self, keys: list[str], more: Callable[[Mapping[str, Sighting]], Iterable[str]] = lambda _: ()
+    ) -> dict[str, bytes]:
+        """What is to be stored under each of these keys, leaving out those whose objects cannot be read.
 
-    async def find(self, keys: list[str]) -> tuple[dict[str, Sighting], dict[str, Bytes]]:
-        """By name, who has what of these keys' objects, and those that can be read."""
+        Given what was seen of the objects that could be, `more` names further keys of theirs.
+        """
         sightings = await self.look(self._peers.live.map, sorted(set(map(name_of, keys))))
         objects, _ = await self.read({name: it for name, it in sightings.items() if decoding(it.holdings)})
-        return sightings, objects
+        keys = [*keys, *more({name: sightings[name] for name in objects})]
+        return await offload(sum(map(len, objects.values())), encoded, objects, keys)
 
     def _sources(self, name: str, sighting: Sighting) -> dict[str, str]:
         """By key, the machines to read. Pieces come before parity."""

@@ -4,17 +4,18 @@ To make one fragment is to read all of its object. So several empty disks are re
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from itertools import chain
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.placement import slot_of
-from hedgerow.cluster.replicas.repair.making import Maker, Sighting, encoded
+from hedgerow.cluster.replicas.repair.making import Maker, Sighting
 from hedgerow.cluster.replicas.repair.messages import GIVE, Gift
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
-from hedgerow.util.tasks import offload, spawn
+from hedgerow.util.tasks import spawn
 
 UNANSWERED_BYTES = 32 << 20
 """A machine that has yet to take so much gets no more. It asks for what it still lacks."""
@@ -28,11 +29,14 @@ class Sharer:
 
     async def make(self, keys: list[str]) -> dict[str, bytes]:
         """As `Maker.make`."""
-        map = self._peers.live.map
-        sightings, objects = await self._maker.find(keys)
-        others = self._others(map, [key for key in keys if name_of(key) in objects], sightings)
-        wanted = [*keys, *(key for own in others.values() for key in own)]
-        made = await offload(sum(len(it) for it in objects.values()), encoded, objects, wanted)
+        others = dict[str, list[str]]()
+
+        def more(sightings: Mapping[str, Sighting]) -> Iterable[str]:
+            made = [key for key in keys if name_of(key) in sightings]
+            others.update(self._others(self._peers.live.map, made, sightings))
+            return chain(*others.values())
+
+        made = await self._maker.make(keys, more)
         for id, own in others.items():
             spawn(self._give(id, {key: made[key] for key in own}))
         return {key: made[key] for key in keys if key in made}
