@@ -160,6 +160,23 @@ def test_many_requests_that_are_slow_anyway_get_a_beat(run, workers, work_second
     run(story)
 
 
+def test_the_beat_stops_while_many_rivals_wait_for_their_turns(run):
+    async def story(it):
+        crowd, queue = asyncio.create_task(work(it.fronts[1:], 400, 3)), it.fronts[0]
+        queue.calls_in_rounds, now, taken = False, asyncio.get_running_loop().time, []
+        for queue.hurries in bool, lambda: True, bool:
+            end = now() + 0.7
+            while now() < end:
+                await queue.commit({}, {"trunk": b""})
+            began = now()
+            await queue.commit({}, {"trunk": b""})
+            taken.append(now() - began)
+        assert [seconds < beat.MOST_SECONDS / 3 for seconds in taken] == [False, True, False]
+        crowd.cancel()
+
+    run(story)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_rivals_in_lists_lose_no_update_and_make_none_twice(run, seed):
     async def story(it):

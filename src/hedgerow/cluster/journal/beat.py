@@ -26,6 +26,9 @@ _BUSY_CALLS, _BUSY_SECONDS = 20, 0.1
 """That is only while transactions come at this rate."""
 OLDEST_SECONDS = 1.0
 """No request counts as older, or a few long uploads would slow all others."""
+HURRY = -1.0
+"""In place of an age, from a queue in which many rivals wait for their turns. The beat then stops for a while."""
+_HURRY_SECONDS = 0.5
 _LEAST_SECONDS = 0.002
 """A timer is too coarse for a shorter rest."""
 _NEWS_WEIGHT = 0.2
@@ -46,12 +49,15 @@ class Beat:
     """The leader's side."""
 
     def __init__(self) -> None:
-        self._crowd = self._seconds = self._next = 0.0
+        self._crowd = self._seconds = self._next = self._hurries_until = 0.0
         self._calls = self._age = self._heard_at = 0.0
         """About how many transactions came in the last `_BUSY_SECONDS`, and the mean age of their requests."""
 
     def note(self, calls: int, age_seconds: float) -> None:
         now = monotonic()
+        if age_seconds == HURRY:
+            self._hurries_until = now + _HURRY_SECONDS
+            return
         self._calls = self._calls * exp((self._heard_at - now) / _BUSY_SECONDS) + calls
         self._age += (age_seconds - self._age) * calls / max(self._calls, 1)
         self._heard_at = now
@@ -65,7 +71,7 @@ class Beat:
         is_busy = self._calls > _BUSY_CALLS and monotonic() - self._heard_at < _BUSY_SECONDS
         for_age = _SHARE_OF_AGE * min(followers / _COSTLY_FOLLOWERS, 1) * self._age if is_busy else 0
         seconds = min(max(for_crowd, for_age), most)
-        self._seconds = seconds if seconds >= _LEAST_SECONDS else 0
+        self._seconds = seconds if seconds >= _LEAST_SECONDS and monotonic() >= self._hurries_until else 0
         self._next = monotonic() + self._seconds
         return self._seconds
 

@@ -17,7 +17,7 @@ from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers
 from hedgerow.cluster.calls.traffic import waits
-from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, OLDEST_SECONDS, Rounds
+from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, HURRY, OLDEST_SECONDS, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
 from hedgerow.cluster.journal.lists import Lists
 from hedgerow.cluster.journal.protocol import (
@@ -89,6 +89,8 @@ class JournalRefs:
         self.rounds, self.early_rounds = Rounds(FOR_THE_BATCH), Rounds(FOR_ANOTHER_CALL)
         self._age_seconds = 0.0
         """How long requests have lately been under way when they commit."""
+        self.hurries: Callable[[], bool] = bool
+        """Whether work that cannot be done side by side is piling up behind this process's transactions."""
         self.calls_in_rounds = False
         """Whether calls wait for the leader's beat here. That saves messages where many requests are under way."""
         self._gets = self.lists(GET.name, self._get_all)
@@ -134,7 +136,7 @@ class JournalRefs:
 
     async def _commit_all(self, transactions: list[Raw]) -> list[int | None]:
         """They are sent once only: a second try would report a failed guard if the first had been applied."""
-        return await self.decide(COMMIT, (self._age_seconds, transactions), 1)
+        return await self.decide(COMMIT, (HURRY if self.hurries() else self._age_seconds, transactions), 1)
 
     def lists(
         self, name: str, send: Callable[[list[T]], Awaitable[Iterable[U]]], rounds: Rounds | None = None

@@ -16,7 +16,6 @@ from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.beat import Rounds
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.core import LocalCommitter
@@ -37,6 +36,8 @@ _OPENING_SECONDS = 1.0
 _PROBE_SECONDS = 1.0
 _FLIGHTS = 3
 """One batch is built while the journal commits two."""
+_LONG_LINE = 32
+"""Of rivals. Each of their turns takes about three beats."""
 _CUT_OFF = "it cannot reach the leader of the refs, or the objects of most zones"
 
 _LAND = Method[tuple[str, Proposal], Commit | None]("home", "land")
@@ -87,13 +88,14 @@ class QueueHome:
         self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
-    def open(self, refs: BoundRefs, objects: Objects, rounds: Rounds | None = None) -> None:
+    def open(self, refs: BoundRefs, objects: Objects, journal: JournalRefs | None = None) -> None:
         packs = Packs(refs, objects)
         packs.move_seconds, packs.riding_bytes = MOVE_SECONDS, QUEUE_RIDING_BYTES
         self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
         self._committer.queues.most_flights = _FLIGHTS
-        if rounds:
-            self._committer.queues.when_due = rounds.join
+        if journal:
+            (queues := self._committer.queues).when_due = journal.rounds.join
+            journal.hurries = lambda: queues.longest_line() > _LONG_LINE
         self._opened.set()
 
     def handlers(self) -> Mapping[str, Handler]:

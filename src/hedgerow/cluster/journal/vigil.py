@@ -26,6 +26,8 @@ from hedgerow.util.tasks import Batcher, Waiting, spawn
 _LEAP_SECONDS = 1.0
 _LATE_SECONDS = 1.5
 _POLL_SECONDS, _LOOK_SECONDS = 10.0, 0.5
+_POLLED_MEMBERS = 9
+"""With more, polls are rarer in proportion. They only keep the readings from drifting."""
 _HEDGE_SECONDS = 0.1
 _MARK = b"\xc1"
 """No MessagePack starts with it. Alone, it answers a call that was put off."""
@@ -80,7 +82,8 @@ class Vigil:
         while True:
             with suppress(Unavailable):
                 await self._check()
-            for _ in range(round(_POLL_SECONDS / _LOOK_SECONDS)):
+            seconds = _POLL_SECONDS * max(len(self._peers.live.voters()) / _POLLED_MEMBERS, 1)
+            for _ in range(round(seconds / _LOOK_SECONDS)):
                 await asyncio.sleep(_LOOK_SECONDS)
                 if self._can_meet_a_stranger():
                     break

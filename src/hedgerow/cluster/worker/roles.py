@@ -144,7 +144,7 @@ async def run_home(
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop)
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
-    queues.open(BoundRefs(refs, identity.record), objects, refs.rounds)
+    queues.open(BoundRefs(refs, identity.record), objects, refs)
     dead_seconds = 60 * cluster.dead_after_minutes
     steward = Steward(
         peers.live,

@@ -96,6 +96,10 @@ class Queues:
     def lengths(self) -> dict[str, int]:
         return {name: len(queue.waiting) for name, queue in self._queues.items()}
 
+    def longest_line(self) -> int:
+        """The most rivals that wait for their turns at one branch."""
+        return max((queue.reservations.line for queue in self._queues.values()), default=0)
+
     async def land(self, proposal: Proposal) -> Commit | None:
         """The durable commit, or None if the proposal is stale and nothing was done."""
         answer: asyncio.Future[Commit | None] = asyncio.get_running_loop().create_future()

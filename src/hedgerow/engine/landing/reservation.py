@@ -66,6 +66,10 @@ class Reservations:
     def __contains__(self, op_id: str) -> bool:
         return op_id in self._granted
 
+    @property
+    def line(self) -> int:
+        return len(self._waiting)
+
     def request(self, stale: Proposal) -> Notice | None:
         """Note that a proposal was stale. One that had its turn keeps it, and gets a notice that could be posted."""
         if not stale.reserve_seconds:
