@@ -15,6 +15,7 @@ from hedgerow.cluster.replicas import rounds, writing
 from hedgerow.cluster.replicas.messages import PUT, SKIM
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
+from hedgerow.storage.urgency import putting_urgently
 from hedgerow.util.pace import pace
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
@@ -61,6 +62,21 @@ def test_a_lone_writer_waits_for_no_round_among_a_crowd_of_readers():
         await world.start()
         world.patch(pace, "quick", 1000)
         assert max([await put(world) for _ in range(30)]) < 0.02
+
+    without_repair(0, NINE, story)
+
+
+def test_an_urgent_put_takes_its_round_along_at_once():
+    async def story(world):
+        await world.start()
+        world.patch(pace, "quick", 1000)
+        await asyncio.gather(put(world), put(world))
+        waiting = asyncio.ensure_future(put(world))
+        await asyncio.sleep(0.05)
+        assert not waiting.done()
+        with putting_urgently():
+            assert await put(world) < 0.02
+        assert await waiting < 0.07
 
     without_repair(0, NINE, story)
 

@@ -148,14 +148,14 @@ class Post:
         self._open = Round(self, placement)
         return self._open
 
-    def join(self, round: Round, sender: Sender, *, is_late: bool) -> None:
-        """Call it once the put has added its fragments. One that `is_late` has been tried before."""
+    def join(self, round: Round, sender: Sender, *, may_wait: bool) -> None:
+        """Call it once the put has added its fragments."""
         round.senders.append(sender)
         now, seconds = monotonic(), 0.0
         if self.puts > 1:
             self._overlapped_at = now
         is_short = len(round.senders) + 1 <= min(CROWD_SHARE * pace.quick, ENOUGH_PUTS)
-        may_wait = round is self._open and not is_late and round.parcel_bytes < PARCEL_BYTES
+        may_wait = may_wait and round is self._open and round.parcel_bytes < PARCEL_BYTES
         if is_short and may_wait and now < self._overlapped_at + COMPANY_SECONDS:
             apart = min(SECONDS_A_HOLDER * (len(round.placement.layout.machines) - 1), MOST_SECONDS)
             seconds = self._last_left_at + apart - now

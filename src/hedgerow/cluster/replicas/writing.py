@@ -26,6 +26,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
 from hedgerow.storage.coding.codec import NUMBERS
 from hedgerow.storage.objects import Bytes, epoch_of
+from hedgerow.storage.urgency import is_urgent
 from hedgerow.util.tasks import abandon, offload, spawn
 
 RESTART_SECONDS = 1.0
@@ -56,7 +57,7 @@ class Writer:
         """Fragments of another layout or k do not count, so to change either is to start again."""
         self._haste.earn(len(data))
         data, away = bytes(data), set[Node]()  # Stragglers outlive the caller's buffer.
-        most, is_late, began, post = NUMBERS, False, monotonic(), self._post
+        most, may_wait, began, post = NUMBERS, not is_urgent(), monotonic(), self._post
         while True:
             placement = self._placement()
             lagging = {node.id for node in (*away, *filter(post.lags, placement.nodes))}
@@ -69,7 +70,7 @@ class Writer:
             try:
                 try:
                     attempt.begin(made, lagging)
-                    post.join(round, attempt, is_late=is_late)
+                    post.join(round, attempt, may_wait=may_wait)
                     await attempt.ended
                 finally:
                     post.puts -= 1
@@ -82,7 +83,7 @@ class Writer:
             except TooFew as error:
                 if not (most := k - 1):
                     raise Unavailable(str(error)) from None
-            is_late = True
+            may_wait = False
         if waiting := waits.get():
             waiting.add(
                 "blobs", PUT.name, placement.by_id[next(reversed(attempt.holders))].name, monotonic() - began

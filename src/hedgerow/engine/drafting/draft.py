@@ -47,6 +47,7 @@ from hedgerow.format.pack import Pointer
 from hedgerow.format.records import DATE_PRODUCER
 from hedgerow.format.segment import Segment, decode_type, encode_type
 from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
+from hedgerow.storage.urgency import putting_urgently
 from hedgerow.util.tasks import map_limited
 
 _MOST_REPLAYED_SEGMENTS = 128
@@ -255,7 +256,8 @@ class Draft:
         is_removal: bool = False,
     ) -> Staged:
         about = self.attempt, self.fence, self.order, self.target.manifest.last
-        staged = await staging.stage(*about, producer, keys, columns, claims, is_removal, self.derivation)
+        with putting_urgently(bool(self.source_id)):
+            staged = await staging.stage(*about, producer, keys, columns, claims, is_removal, self.derivation)
         return self.adopt(staged, columns)
 
     def adopt(self, staged: Staged, columns: Mapping[str, pa.Array]) -> Staged:

@@ -13,6 +13,7 @@ from hedgerow.format import records
 from hedgerow.storage.objects import Bytes, Damaged, Objects, epoch_of, epoch_prefix, is_intact
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.storage.rereading import reread
+from hedgerow.storage.urgency import putting_urgently
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
 RIDING_BYTES = 8 << 10
@@ -50,7 +51,8 @@ class Packs:
 
     async def store(self, name: str, data: bytes) -> None:
         self._own.put(name, True, 1)
-        await self._objects.put(name, data)
+        with putting_urgently():
+            await self._objects.put(name, data)
 
     async def stage(self, name: str, data: bytes) -> dict[str, bytes]:
         """The changes that must go with the transaction that publishes a pack."""
