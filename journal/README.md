@@ -109,6 +109,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
 | [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | In part: the catalog now outlasts a start. Repair works in batches, and covers spares. |
 | [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | In part: the catalog now outlasts a start. |
+| [refilling-several-disks](refilling-several-disks.md) | One reading of an object refills every disk that lacks a fragment. | Stands |
 | [a-catalog-that-lasts](a-catalog-that-lasts.md) | A node's catalog, and its place in the others' feeds, outlast a start. | Stands |
 | [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
 | [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | In part: generations have replaced the lock. |
