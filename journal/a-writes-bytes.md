@@ -44,6 +44,23 @@ On 13 machines 39 fronts were busy, and each saw 18 cycles a second, too few to 
 So fullness now adds the time in the run queue, and the host's share, as far as the machine has idle cores. On one without, a second front would only add cost. Fronts are filled to 0.85 and shed at 0.95, where it was 0.6 and 0.8.
 The gate of writes has 160 seats for 64, since a write now waits for several beats.
 
+That still left nodes on two fronts at 0.4 each, since the rule took costs to add up. They do not: two at 0.44 and 0.29 became one at 0.53. So writes that join a front are now weighed at 0.6 of its mean, and in full for a minute after any front has had to shed.
+At 0.5, a stall made the test's model gather and shed again. This change alone, on 13 nodes of two cores and an idle machine, with 640 workers for 16 s, three runs in turn:
+
+| | costs add up | weighed at 0.6 |
+| --- | --- | --- |
+| Fronts above a fifth of a core, 11 s after the start | 18, 16, 14 | 13, 13, 13 |
+| Sends among servers a cycle | 16.8, 15.0, 13.0 | 12.6, 11.9, 12.0 |
+| Fronts, ms a cycle | 9.8, 8.4, 7.7 | 8.1, 7.8, 7.8 |
+| Cycles a second | 801, 1,041, 1,095 | 987, 1,064, 1,066 |
+
+The host was busy in the first pair. The sends fall clearly; the times are within the noise. Each machine's front then had 0.57 to 0.67 of a core, so the links stay evenly used. Neither change was timed on separate machines by itself.
+
+### The client
+
+A lone cycle on TLS takes the client 8,300 bytecodes, about 65 system calls and 3.4 ms. It now checks an idle connection with one `poll`, leaves a timeout that stands, and encodes its pages straight into the body.
+That is 12 system calls and one copy fewer, and 3.3 ms, which is within the noise. With many threads each call also hands over the interpreter's lock; we did not time that.
+
 ## What failed
 
 A front runs a bytecode in about 80 ns, where a tight loop takes 8. We supposed that its caches were cold, and tried four ways to warm them.

@@ -25,7 +25,7 @@ class Node:
         self.random = random.Random(0)
         self.fronts = [Gathering(Loads(*each.values())) for each in front_environments(8)]
         self.now, self.cpu = monotonic(), [process_time()] * 8
-        self.paused, self.dials = set(), 0
+        self.paused, self.dials, self.fixed_cores = set(), 0, 0
         self.clients = [self.dial() for _ in range(clients)]
 
     def dial(self):
@@ -43,6 +43,8 @@ class Node:
                     connection, is_write, 100, answer_bytes
                 ):
                     self.clients[client] = self.dial()
+            for row in self.serving():
+                self.cpu[row] += self.fixed_cores * TICK
             self.now += TICK
             for row in set(range(8)) - self.paused:
                 self.fronts[row].tick(self.now, self.cpu[row])
@@ -59,6 +61,14 @@ def test_writers_settle_on_the_fronts_that_their_load_needs(cores, most):
     assert max(node.run(20, cores)) <= OVERLOADED_CORES
     assert len(node.serving()) <= most
     assert node.dials <= cores * 20 / 0.002 / 100
+
+
+def test_writers_gather_where_they_fit_only_because_they_share_a_fronts_fixed_cost():
+    node = Node(60)
+    node.fixed_cores = 0.25
+    node.run(20, 0.55)
+    assert max(node.run(100, 0.55)) <= OVERLOADED_CORES
+    assert node.dials == 0 and len(node.serving()) == 1
 
 
 def test_a_burst_spreads_within_seconds_and_gathers_again():

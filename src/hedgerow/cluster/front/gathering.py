@@ -19,6 +19,10 @@ FULL_CORES = 0.85
 OVERLOADED_CORES = 0.95
 _RELIEVING_CORES = 0.75
 """An overloaded front sheds only while another has less than this, or the two would take turns."""
+_JOINING_SHARE = 0.6
+"""Writes that join a busy front share its messages and wake-ups, so each costs at most this much of its mean."""
+_CAUTIOUS_SECONDS = 60.0
+"""For this long after a front had to shed, writes are taken to cost in full."""
 _QUIET_CORES = 0.2
 LARGE_REQUEST_BYTES = 4 << 20
 LARGE_ANSWER_BYTES = 256 << 10
@@ -78,7 +82,8 @@ class Gathering:
         writes = kept * self._load.writes + (1 - kept) * self._writes / seconds
         cores = (self._load.cores + (cpu_seconds - self._cpu_seconds) / seconds) / 2
         peak_cores = max(cores, self._load.peak_cores * math.exp(-seconds / _PEAK_SECONDS))
-        self._load, self._cpu_seconds = Load(now, cores, peak_cores, writes), cpu_seconds
+        shed_at = now if self._shed else self._load.shed_at
+        self._load, self._cpu_seconds = Load(now, cores, peak_cores, writes, shed_at), cpu_seconds
         self._served, self._writes, self._shed = set(), 0, 0
         self._loads.show(self._load)
 
@@ -87,7 +92,10 @@ class Gathering:
         order = sorted(live, key=lambda row: -loads[row].writes)
         place = order.index(self._loads.row)
         ahead, rest = [loads[row] for row in order[:place]], [loads[row] for row in order[place:]]
-        room = sum(max(FULL_CORES - load.peak_cores, 0) for load in ahead)
+        if any(now - loads[row].shed_at < _CAUTIOUS_SECONDS for row in live):
+            room = sum(max(FULL_CORES - load.peak_cores, 0) for load in ahead)
+        else:
+            room = sum(max(OVERLOADED_CORES - load.peak_cores, 0) for load in ahead) / _JOINING_SHARE
         # A front may be busy with large requests, which stay. So writes are weighed at what they cost those ahead.
         writes_ahead, writes_left = sum(load.writes for load in ahead), sum(load.writes for load in rest)
         self._is_spare = (

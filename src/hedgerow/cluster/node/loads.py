@@ -1,5 +1,6 @@
 """The table in which a node's fronts show each other their loads. The supervisor holds it, and gives each a row."""
 
+import math
 import os
 import struct
 from typing import NamedTuple
@@ -7,7 +8,7 @@ from typing import NamedTuple
 from hedgerow.util.memory_files import mapped, memory_file
 
 _VARIABLE = "HEDGEROW_FRONT_ROW"
-_ROW = struct.Struct("dddd")
+_ROW = struct.Struct("ddddd")
 
 
 class Load(NamedTuple):
@@ -19,6 +20,8 @@ class Load(NamedTuple):
     """The most that it has used lately. A stall elsewhere makes every front look idle for a moment."""
     writes: float
     """Small writes a second, over the last several."""
+    shed_at: float = -math.inf
+    """When it last sent a writer on because it was overloaded."""
 
 
 def front_environments(count: int) -> list[dict[str, str]]:
