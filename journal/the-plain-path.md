@@ -57,6 +57,16 @@ Only a first write lands outside the queue. So it happens once for a line, and c
 
 `tests/simulation/test_plain_path.py` runs one script with the path and without. Before any of a write's puts and transactions, it loses the request or its reply, lands a rival, removes a row, closes the epoch, or replays the op id elsewhere. Or it writes to, seals, protects or deletes the branch. After each request, keys, values, revisions and objects must be equal.
 
+## Together, and what is left
+
+With the other work of its time, a front's whole cycle of 100 rows went from 49,500 bytecodes to 29,000 in lists of eight, and from 51,800 to 38,000 alone. Once op ids are archived, it takes 31,600 and 50,200, in one run on a very busy machine.
+A lone cycle in a folder took 24.4, 22.7 and 23.2 ms, in turn with 32.1, 30.9 and 26.9, on a busy machine. Most of that is hand-offs among threads.
+We did not time a cluster with and without these changes on a quiet machine.
+
+- **No trip was saved.** A cycle still makes six to the leader. A fork must read a head of after its arrival, a segment must be in the log before it asks for rivals, and each of the four answers needs its record.
+- **Each write's pack is still an object,** so packs are half of all objects. Archiving them like op records would make history depend on the index, and change `check`, backups and the collector. One pack for a round of forks would let one job keep another's deleted data.
+- Under an overload, a merge that comes over 2 s after its write loses its guess and asks the index twice for lost segments. So it costs most just when there is least to spare.
+
 ## Wrong guesses
 
 - **Sharing one read among the forks of a turn,** through a batcher. Under a beat a read waits for its round, and forks that came meanwhile waited for the next. A branch took 1.8 times as long as a delete, against 1.4 now. Lists already send equal keys once, so each fork now reads for itself.
