@@ -16,6 +16,28 @@ A share's loop sees every write, however many shares there are. More shares only
 - **A holder answers all messages that waited for one round of its shard with one search.**
 - **A busy front leaves a first holder only for lasting slowness.** One that hears in bulk must first catch up, which takes longer than a short stall.
 
+## Measured
+
+**The aims were 2 ms a cycle and 200 µs on a share's loop. Both are missed.** No quiet machine was free for runs in turn, so only the counts below are firm.
+
+| `hedgerow bench --lean`, saturated, one run each | before | with rounds |
+| --- | --- | --- |
+| Seven nodes on eight cores: all sends among servers a cycle | 29.8 | 26.2 |
+| The same, round trips | 22.0 | 19.1 |
+
+With rounds of commits and of puts too, 13 nodes on 16 busy cores made 455 cycles a second with 19.3 sends. The index took 7.0 ms of 29.5: a first holder 0.95, of which 0.7 on its loop, and the others 0.3 to 0.5.
+By `perf`, 46% was its native module, in a flat profile, 27% Python and 15% the kernel. At that rate a loop keeps its native work, up to 0.3 of its time, and a holder's rounds were only a few segments long. They have since come to follow the fronts' beat, which was not timed.
+
+One share of four, in one process with no network, on a busy machine:
+
+| µs a cycle | on the loop | in all |
+| --- | --- | --- |
+| A first holder, 10,000 rows | 174 | 538 |
+| Another holder | 39 | 216 |
+| A first holder, 100 rows | 74 | 76 |
+
+That gives 3.9 ms for four shares, and leaves a loop room for about 3,000 cycles a second if messages take no more than 60 µs of each. No cluster was run at that rate.
+
 ## Native steps
 
 These come from [earlier work](unreleased/who-waits-for-the-index.md), but for the last row. Figures are three runs in turn on a busy machine, whose third was disturbed.
@@ -33,6 +55,7 @@ These come from [earlier work](unreleased/who-waits-for-the-index.md), but for t
 - **A margin of 0.25 s before leaving a holder** kept one that was 0.2 s slow for good. A margin that grew with the beat sent fronts back to it every second, as the bad news faded.
 - **Fronts that disagreed made both holders look slow,** since a question at the second waited for claims that others held back. So the hold is ten beats at most, and a front that has passed a holder over tells all at once for 10 s.
 - **A stall lowered the measured rate,** and so ended the rounds just as the backlog came. The rate now fades.
+- **Under overload every holder was slow,** so fronts woke the others, which tripled the work. A holder now counts as slow only beside the other shares'.
 - **Any cluster above 200 writes a second counted as busy.** That gave six callers on slow disks a beat, which would only slow them.
 
 ## Not built
@@ -42,3 +65,15 @@ These come from [earlier work](unreleased/who-waits-for-the-index.md), but for t
 | A process that gathers all fronts' rounds and deals them to the shares | It would allow any number of shares, but adds a hop and 180 kB a cycle. |
 | The first holder passes claims on to the others | It would send 100 MB/s more at 3,000 cycles a second, on links of 300. |
 | More than 32 slots | They do not bind. Five shares are usual, and the target's 8 billion rows in 32 would take 4 GB a holder. |
+
+## An index larger than memory
+
+The aim was 70% of the rate with memory for a quarter of the index. **It is missed, and nothing was built for it.** `benchmarks/evicted_index.py`, with 12 million rows on three nodes, made 161 and 119 cycles a second, and 40 and 48 with the entries evicted.
+
+A quarter is 3.5 bytes an id. That holds the tags, so new ids need no disk. But an address alone takes 30 bits among 800 million rows, so each id that is found costs a read. A mean cycle finds 5,000. Here a read took 9 µs of CPU, which is 45 ms a cycle. At 333 cycles a second the disks would need 1.7 million reads a second.
+
+| idea | verdict |
+| --- | --- |
+| Read neighbouring pages together, at 2.5 µs a page | It would pass this benchmark, by reading its whole small index back five times a second. In a large one the pages are far apart. |
+| Guess that an attach's rows are neighbours, and compare the ids in their segment | It would halve the reads. Scattered attaches keep the rest. |
+| Attach by address | It needs no look-up, and is the only way that we know to reach the aim. |
