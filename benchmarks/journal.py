@@ -158,11 +158,15 @@ def main():
         for node in config.load(file).nodes
     ]
     try:
-        time.sleep(3 + count / 3)
-        children = [child for node in nodes for child in psutil.Process(node.pid).children()]
-        members = [child for child in children if child.cmdline()[-1] == "journal"]
-        members += [child for child in children if child.cmdline()[-1] == "home"]
-        members += [child for child in children if child.cmdline()[-1] == "keeper"]
+        members = []
+        while len(members) < 3 * count:
+            time.sleep(1)
+            assert all(node.poll() is None for node in nodes), "a node has stopped"
+            children = [child for node in nodes for child in psutil.Process(node.pid).children()]
+            members = [
+                it for role in ("journal", "home", "keeper") for it in children if role in it.cmdline()[-1:]
+            ]
+        time.sleep(2)
         begin = time.monotonic() + 3 + options.processes / 8
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
             arguments = options.workers, begin, begin + options.seconds

@@ -32,10 +32,22 @@ Single runs on eight cores of a busy machine, where equal runs differ by a quart
 | **LZ4 for letters** of over 8 KiB. kB a cycle to 12 followers | 31 to 34 | 12 |
 | **Followers call four others a second,** in turn, and no longer all. Sends a second on 31 nodes, by arithmetic | 1,860 | 370 |
 | **Bundlers and fronts read the log from their own node's member.** They had read 85% of what the leader sent of it. | 13 kB a cycle | Only the index's part |
+| **Pages are encoded natively** for checkpoints and scans. µs a row | 0.59 | 0.15 |
 | **A queue's pack rides up to 64 KiB.** One with a leaf of the tree, or over 60 merges, had been put to all holders and then read from them by every front. | Two more trips for a cycle | Not timed |
 
 The native map is [the one that was measured before](unreleased/the-leaders-loop.md): 25 µs a cycle to 5.7, on every member.
 LZ4 is now only on the wire, so the journal's files keep their format, and a supervisor can read them without Arrow.
+
+## Together
+
+On a quiet machine of 32 cores, with 13 nodes and 640 workers, the journal and `home` took 1.4 ms of a cycle's 29. Other roles had changed too by then, and the last two rows above had not.
+
+`benchmarks/journal.py`, on three nodes and eight cores for 45 s, made 5,456 cycles a second: the leader took 108 µs a cycle, the queue 110, and two followers 67. So each loop would be full at about 6,400 a second. **The aim of 10,000 is missed.**
+The collector began its first round only after 30 s, as after any restart, so its 69 µs is too low, and the map grew to a million keys. We did not see it level off at that rate.
+
+On 31 nodes and 16 cores, at 215 cycles a second, these were the sends a second, both ways: puts 6,100, the index 3,000, the cycles' calls to the leader and the queue 1,400, letters 1,050, and 1,900 of polls and pings. Only the third grows with the rate, up to about 3,300.
+
+Under 150 workers on five nodes, we paused the leader's node for 3 s and then killed the next leader. The longest gap was 536 ms, against 708 in 0.8.0, and 650 with only the journal paused. One run each.
 
 ## When to keep a beat
 
@@ -48,6 +60,9 @@ LZ4 is now only on the wire, so the journal's files keep their format, and a sup
 
 With fewer than six followers the share is less, since a batch then costs little.
 
+**Rivals.** A merge that holds a reservation waits for no round, but it does wait for the leader's beat. On the bad day (seven nodes on eight cores, 96 workers) that still paid: 230 cycles a second against 188 with no beat, and the merge's p99 was 0.54 s in both.
+A turn takes about three beats, so a line could grow without end. The beat therefore stops while over 32 rivals wait at one branch. Only the simulator has tried that.
+
 **Phases.** An answer says when the next batch leaves, and a front sends a quarter of a beat before that. With only that phase, a quick read was answered just after its front's round had left, and the commit that followed waited a whole beat.
 So quick reads and merges leave earlier, at 0.55 of a beat. In `benchmarks/journal.py` a cycle went from 312 ms to 250.
 
@@ -58,4 +73,5 @@ So quick reads and merges leave earlier, at 0.55 of a beat. In `benchmarks/journ
 | One call for a list of merges | A round's merges already share a send. A list would save about 8 µs of the queue's 130, and needs answers in parts, since a reservation may hold one merge for seconds. |
 | Cheaper frames and futures | A small call costs 16 µs at both ends together in a stream, and 69 alone. The rest is the kernel's, and only fewer sends cut it. |
 | `SCHED_BATCH` for the other roles | 501 and 506 cycles a second, against 508. |
+| Archiving packs in bulk | Each write's pack is still an object, with seven copies on 13 nodes, which share their calls. In an archive, a commit could be read only through the index, and the packs of abandoned branches would never be freed. `check`, backups and the ledgers would all change. |
 | Zeros written ahead in the journal's file | With a beat a member syncs 30 times a second, so it would save under 1% of a core. |
