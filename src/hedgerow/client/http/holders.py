@@ -19,9 +19,9 @@ from xxhash import xxh3_64_intdigest
 from hedgerow.client.http.connection import parse_address
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.http.range_connection import RangeConnection
+from hedgerow.client.http.rooms import Rooms
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import payloads
-from hedgerow.service import wire
 from hedgerow.service.ranges import ASK, HOLDERS, PLAN, TERMS, Holders
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 
@@ -31,6 +31,7 @@ _REQUEST_ASKS = 4096
 _CONNECTIONS = 2
 """To each holder. It works on one request while the answer to the other is read."""
 _ROUNDS = 4
+_TIDY_SECONDS = 5.0
 _CUTS_KNOWN = 50_000
 
 
@@ -63,6 +64,8 @@ class PlanReader:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._lines: defaultdict[Node, _Line] = defaultdict(_Line)
+        self._rooms = Rooms()
+        self._is_tidying = False
         self._cuts: dict[bytes, Cut] = {}
         """Of the objects that proved not to be cut as a full part is."""
 
@@ -79,7 +82,7 @@ class PlanReader:
         inline = table["payload"].combine_chunks()
         if size_bytes + inline.nbytes > payloads.MOST_COLUMN_BYTES:
             return None
-        room = wire.allocate(size_bytes)
+        room = self._rooms.take(size_bytes)
         wanted = [_Wanted(*chunk[:4], room[chunk[4] : chunk[5]]) for chunk in chunks]
         if not self._fill(wanted, holders, token, deadline):
             return None
@@ -100,6 +103,9 @@ class PlanReader:
             work.cancel()
 
     async def _rounds(self, wanted: list[_Wanted], holders: Holders, token: str, deadline: float) -> bool:
+        if not self._is_tidying:
+            self._is_tidying = True
+            self._tidy()
         known = [self._nodes.all.get(parse_address(it)) for it in holders.addresses]
         refused: set[Node] = set()
         for turn in range(_ROUNDS):
@@ -113,6 +119,10 @@ class PlanReader:
             if not (wanted := [each for left in lefts for each in left or ()]):
                 return True
         return False
+
+    def _tidy(self) -> None:
+        self._rooms.drop_unused()
+        asyncio.get_running_loop().call_later(_TIDY_SECONDS, self._tidy)
 
     def _divide(
         self, wanted: list[_Wanted], usable: list[Node | None], k: int, is_last: bool
