@@ -4,7 +4,9 @@ A result is committed before `fn` gets the batch after next, so a death costs tw
 a batch on which `fn` failed, it is committed at once.
 """
 
+import sys
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
@@ -183,7 +185,9 @@ class _Worker:
                 saving.result()
             batches.go_on()
             (loaded, given, copy), batch = batch, None
+            began = time.monotonic(), time.thread_time()
             computed = computer.compute(given, copy)
+            overlaps = order.overlap and (self._session.is_remote or not _was_busy_since(*began))
             del given, copy
             result = key_types.joined(
                 self._job.producer, [key_types.with_types(it, order.key_types) for it in computed.parts]
@@ -195,7 +199,7 @@ class _Worker:
             if saving:
                 saving.result()  # Signals land here, and not in it.
             saving = pool.submit(self._save, loaded, computed, result, not self._must_restart())
-            if not order.overlap or len(result) < len(loaded.rows) or self._must_restart():
+            if not overlaps or len(result) < len(loaded.rows) or self._must_restart():
                 saving.result()
             if order.on_spoiled and computer.last_error and self._must_restart():
                 order.on_spoiled(computer.last_error)
@@ -473,6 +477,14 @@ class _Worker:
             named = [f"{sample!r} ({reason})" for sample, reason in list(failures.items())[:_LISTED]]
             message = f"{summary}: {', '.join(named)}{', ...' * (total > len(named))}"
             raise EnrichmentFailed(message, total, failures, report) from computer.last_error
+
+
+def _was_busy_since(wall: float, cpu: float) -> bool:
+    """Whether this thread may have kept the interpreter from others.
+
+    A folder's commit runs in this process. Behind such an `fn` it would crawl, while it holds up all other writers.
+    """
+    return time.thread_time() - cpu > max(sys.getswitchinterval(), (time.monotonic() - wall) / 3)
 
 
 def _cut(addresses: I64, sizes: I64, max_rows: int, max_bytes: int) -> Iterator[I64]:
