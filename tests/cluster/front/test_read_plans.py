@@ -196,16 +196,16 @@ def test_holders_that_cannot_be_reached_are_not_tried_for_each_batch(lab, plans,
     assert 0 < before == len(dials) and not plans["done"]
 
 
-def test_a_wrong_byte_on_a_holders_disk_is_read_around(lab, plans):
-    branch = lab.store.create_branch("damaged")
-    branch.import_rows(rows := clips(5000, [100_000] * 20))
+def test_a_wrong_byte_on_a_holders_disk_is_read_around(lab, plans, n):
+    branch = lab.store.create_branch(n.damaged)
+    branch.import_rows(rows := clips(5000 * len(lab.store.branches()), [100_000] * 20))
     for node in lab.cluster["nodes"]:
         for path in Path(node["data"], "objects").rglob("*"):
             if path.is_file() and (at := path.read_bytes().find(rows["payload"][3].as_py()[:64])) >= 0:
                 with open(path, "r+b") as file:
                     file.seek(at)
                     file.write(b"rot")
-    assert lab.store.snapshot("damaged").scan().read_all().equals(rows)
+    assert lab.store.snapshot(n.damaged).scan().read_all().equals(rows)
     assert plans["left"] == 1
 
 
