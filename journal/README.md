@@ -65,6 +65,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [runs-as-objects](runs-as-objects.md) | The index's runs are stored as objects, and searched before they are copied. | Stands |
 | [the-index-by-rounds](the-index-by-rounds.md) | A busy front sends each share one message a round, and keeps to its first holder. | Stands |
 | [a-share-for-op-ids](a-share-for-op-ids.md) | Archived op ids have a share of the index to themselves. | Stands |
+| [standbys-build-their-own-runs](standbys-build-their-own-runs.md) | A standby appends claims unhashed, and writes its own runs. To copy them costs as much, and wire. | Stands |
 | [index-shares](index-shares.md) | Three copies of the index, in shares that move. | Stands |
 
 ## The metadata store

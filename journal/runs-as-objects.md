@@ -20,8 +20,10 @@ So copying is not enough, and a holder must answer from what it has. A large wri
 
 - **The first holder's keeper stores each run,** in objects of 4 MiB under one `root/` key. So the collector, `check`, repair and backups needed no change, and the index's loop does nothing more.
 - **A record lists its objects as they are put,** each step under the fence of its own epoch. A lease would have held up the sweep for as long as a large run takes.
-- **A new holder makes a sparse file,** and fetches its two ends. Before each search, a native pass marks the blocks of 32 KiB that it would read and that are absent. It takes up to three rounds: tags, spilled tags, entries. The search itself is unchanged.
+- **A new holder makes a sparse file,** and fetches its two ends. Before each search, a native pass marks the blocks of 8 KiB that it would read and that are absent. It takes up to three rounds: tags, spilled tags, entries. The search itself is unchanged.
 - **The rest follows in the background,** tags first. Until a file is whole it is neither merged nor guided, and the holder does not count as whole for a move.
+- **Holders that are all empty copy in turn,** for 15 s at most, and the later ones refuse meanwhile what they would have to fetch. The background waits for reads that searches need.
+- **A helper reads a segment once for all shares,** two lists ahead. After a restart of all machines, every share lacks the same tail.
 - **A table is saved after 10 s** if it has 64 segments or 262,144 claims, even when no more come. Before, a table of large writes stayed open until it had 4 to 16 million claims, which for four shares is 4 to 16 s of reading.
 - **A share whose holders are all silent gets new ones after two rounds,** which enter the map at once.
 

@@ -7,12 +7,12 @@ import shutil
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import copying, folders, storing
+from hedgerow.cluster.indexing import copying, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.index import cover, extents, slots, table
 from hedgerow.index.chain import Sources
-from hedgerow.index.run import Extent
+from hedgerow.index.run import Damaged, Extent, Run
 
 TABLE_WRITES = 32
 
@@ -102,11 +102,11 @@ def test_runs_that_have_not_been_copied_answer_from_their_objects(simulate, monk
         empty(network, holders := network.map.index[0].holders)
         network.boot(holders[0])
         await asyncio.sleep(2)
-        holding, objects = network.holding(holders[0]), network.shelf.catalog.objects
-        assert holding.position < holding.shard.position == len(network.log)
+        held, objects = network.holding(holders[0]), network.shelf.catalog.objects
+        assert held.position < held.shard.position == len(network.log)
         objects.calls.clear()
         await network.write(network.front(), [7])
-        assert objects.calls["get"] <= 3 * len(holding.shard.extents())
+        assert objects.calls["get"] <= 3 * len(held.shard.extents())
         await network.work([network.front()], 30)
         assert (network.fetches > 2 * TABLE_WRITES) == is_planted
 
@@ -214,6 +214,32 @@ def test_a_run_that_goes_while_it_is_copied_costs_only_time(simulate, monkeypatc
         assert not [*network.folder.glob("*/index/*/*.part")]
 
     monkeypatch.setattr(cover, "GUIDED_FAN_IN", 6)
+    simulate(story)
+
+
+@pytest.mark.parametrize("trouble", ["full disk", "damaged run"])
+def test_a_holder_drops_a_stored_run_only_for_a_fault_of_that_run(simulate, monkeypatch, trouble):
+    async def story(network):
+        async def fail(*_):
+            raise OSError("no space left")
+
+        def damage(self, *_):
+            raise Damaged(self.path)
+
+        await fill(network, 100, rows=100)
+        before, (*_, last) = set(network.shelf.runs()), network.map.index[0].holders
+        if trouble == "full disk":
+            monkeypatch.setattr(Download, "fill", fail)
+        else:
+            hang_the_background(monkeypatch)
+            monkeypatch.setattr(Run, "needed_blocks", damage)
+        empty(network, [last])
+        network.boot(last)
+        for copy in network.front().copies().values():
+            await network.work([copy], 5)
+        assert (before <= set(network.shelf.runs())) == (trouble == "full disk")
+
+    monkeypatch.setattr(holding, "_COPY_SECONDS", 0)
     simulate(story)
 
 

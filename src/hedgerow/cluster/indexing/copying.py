@@ -27,7 +27,7 @@ from hedgerow.util.tasks import abandon, map_limited, retry, spawn
 _LEAST_FRACTION, _LEAST_SEGMENTS, _LEAST_BYTES = 1 / 8, 1024, 8 << 20
 """A run is taken if what is new in it comes to any of these."""
 _TRIES = 2
-"""A stored run that proves unusable so often is dropped, so that a holder stores its own in its place."""
+"""A stored run is taken this often. If the shard found fault with it each time, it is dropped, and so stored again."""
 _BACKGROUND_READS = 4
 _TURN_BYTES, _TURN_SECONDS, _TURN_POLL_SECONDS = 32 << 20, 15, 0.5
 """Holders that all lack so much take turns, for this long at most. They share the sources, and one can answer."""
@@ -50,7 +50,7 @@ class Copier:
         """`positions_ahead` gives those of the holders that answer, and come before this one."""
         self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
         self._downloads: list[Download] = []
-        self._tries = Counter[str]()
+        self._tries, self._faults = Counter[str](), Counter[str]()
         self._lanes = Lanes()
         self._positions_ahead = positions_ahead
         self._stops = 0
@@ -76,6 +76,7 @@ class Copier:
             others = await self._shard.adopt([it.run for it in opened]) if is_current else []
             for each in opened:
                 self._tries[each.stored.key] += 1
+                self._faults[each.stored.key] += 1  # Unless it is given up for this machine's own trouble.
                 each.is_spoilt |= each.run in others
             self._downloads += [it for it in opened if self._shard.uses(it.run)]
         finally:
@@ -108,13 +109,15 @@ class Copier:
             )
 
         stored = {it: own(it) for it in await self._catalog.runs() if it.is_complete and own(it).slots}
-        self._tries = Counter({it.key: self._tries[it.key] for it in stored})
+        self._tries, self._faults = (
+            Counter({it.key: counts[it.key] for it in stored}) for counts in (self._tries, self._faults)
+        )
         held, wanted = self._shard.extents(), []
         for run in sorted(stored.keys() - extents.superseded(stored), key=lambda it: (stored[it], it.key)):
             if is_worth_taking(run, stored[run]):
                 if self._tries[run.key] < _TRIES:
                     wanted.append(run)
-                else:
+                elif self._faults[run.key] >= _TRIES:
                     await self._catalog.drop(run)
         return wanted
 
@@ -124,11 +127,12 @@ class Copier:
 
         async def wait() -> None:
             try:
-                async with asyncio.timeout(_TURN_SECONDS):
-                    while True:  # One ahead may start late.
-                        await asyncio.sleep(_TURN_POLL_SECONDS)
-                        is_open.clear() if await is_another_copying() else is_open.set()
-            except TimeoutError:
+                for _ in range(int(_TURN_SECONDS / _TURN_POLL_SECONDS)):  # One ahead may start late.
+                    _, must_wait = await asyncio.gather(
+                        asyncio.sleep(_TURN_POLL_SECONDS), is_another_copying()
+                    )
+                    is_open.clear() if must_wait else is_open.set()
+            finally:
                 is_open.set()
 
         is_open = self._lanes.is_open
@@ -163,6 +167,8 @@ class Copier:
                     self._shard.note_whole(download.run)
             except (Unavailable, OSError, Damaged) as error:
                 logger.info("the index's file %s was not copied: %s", download.stored.name, error)
+                if self._shard.uses(download.run) and not isinstance(error, Damaged):
+                    self._faults[download.stored.key] -= 1
                 self._shard.give_up(download.run)
 
         while downloads := list(self._downloads):
