@@ -57,6 +57,11 @@ On 13 separate machines, `py-spy` found about a quarter of `blobs` and a fifth o
 The budget was 3% of the bytes, but it earned by objects and spent by fragments, so 18% of large puts could have one. It now spends by objects, is 2%, and is used only if the spares could end the put.
 Under load a keeper also rests 10 s between such passes, not one. These are in the table, and were not timed apart.
 
+## The scrub
+
+It verified up to 250 records a second on each machine, each with a turn in a thread and a look in the log's index. It now takes 4 MiB in one turn.
+For fragments of 50 kB on ext4, on busy cores, a record took 876, 879 and 856 µs of CPU before, and 334, 282 and 396 after.
+
 ## Stripes: not built
 
 One coded object for a round would save the work for each fragment, which is now about 15 µs in a holder, or 0.15 ms a cycle. It would also code a segment of 95 kB with six pieces, not three, which saves 40 kB of a cycle's 1,600 on 13 machines.

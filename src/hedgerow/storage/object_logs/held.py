@@ -1,5 +1,6 @@
 """What a holder's callers ask of its objects: ranges of bodies, and which copies and fragments are sound."""
 
+import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import partial
@@ -16,6 +17,8 @@ from hedgerow.storage.object_logs.records import DIGEST_BYTES, Record
 from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of, hash_of
 
 _INLINE_READS = 64
+_STEP_SECONDS = 1
+"""Many slow reads in one step would look like a disk that hangs."""
 
 
 class Looked(NamedTuple):
@@ -76,6 +79,25 @@ class HeldObjects(LoggedObjects):
             return None
 
         return await self._in_thread("read", work)
+
+    async def logged_on_disk(self, keys: Sequence[str]) -> dict[str, int]:
+        """`size_on_disk` for many of one epoch at less cost, but only of some that are intact records."""
+
+        def work(listing: Listing) -> dict[str, int]:
+            found, sizes = listing.find_many(set(map(hash_of, keys))), {}
+            listing.log.skips_the_cache, until = True, time.monotonic() + _STEP_SECONDS
+            try:
+                for key in keys:
+                    if time.monotonic() > until:
+                        break
+                    for record in () if self.has_file(key) else found.get(hash_of(key), ()):
+                        if listing.log.is_intact(record):
+                            sizes[key] = record.length
+            finally:
+                listing.log.skips_the_cache = False
+            return sizes
+
+        return await self._in_thread("read", lambda: self._with_log(epoch_of(keys[0]), work) or {})
 
     def _verify(self, epoch: int, keys: list[str], looked: Looked) -> None:
         def intact(listing: Listing) -> set[bytes]:

@@ -10,6 +10,7 @@ from functools import partial
 from time import monotonic, thread_time
 from typing import NoReturn
 
+import numpy as np
 from msgspec.structs import replace
 
 from hedgerow.cluster.calls.peers import Peers
@@ -17,7 +18,7 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import Cursor, Progress
-from hedgerow.cluster.replicas.names import unpack
+from hedgerow.cluster.replicas.names import lengths_of, unpack
 from hedgerow.cluster.replicas.repair.catalog import EMPTIED, NO_EPOCH, Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.duties import era_of
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
@@ -270,18 +271,29 @@ class Keeper:
                 await self._scrub_epoch(epoch)
 
     async def _scrub_epoch(self, epoch: int) -> None:
-        owed_bytes = 0
-        for key in unpack(await self._catalog.call(Catalog.entries, epoch)):
-            size_bytes = None
+        entries = await self._catalog.call(Catalog.entries, epoch)
+        costs = np.maximum(lengths_of(entries), SCRUB_LEAST_COST_BYTES)
+        steps = (np.cumsum(costs) - costs) // SCRUB_STEP_BYTES
+        for step in np.split(entries, np.flatnonzero(np.diff(steps)) + 1) if len(entries) else ():
+            keys, sizes = unpack(step), dict[str, int]()
             with suppress(Unavailable):
-                if (size_bytes := await self._disk.objects.size_on_disk(key)) is None:
-                    await self._disk.objects.settle(epoch, [name_of(key)])
-                    await self._disk.verify(key)
-            if (owed_bytes := owed_bytes + max(size_bytes or 0, SCRUB_LEAST_COST_BYTES)) >= SCRUB_STEP_BYTES:
-                await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+                sizes = await self._disk.objects.logged_on_disk(keys)
+            owed_bytes = 0
+            for key in keys:
+                size_bytes = sizes[key] if key in sizes else await self._scrub_one(key)
+                owed_bytes += max(size_bytes, SCRUB_LEAST_COST_BYTES)
+            await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+            if owed_bytes >= SCRUB_STEP_BYTES // 2:
                 await give_way(self._live.me)
-                owed_bytes = 0
-        await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+
+    async def _scrub_one(self, key: str) -> int:
+        """Returns its size, if it is intact."""
+        with suppress(Unavailable):
+            if (size_bytes := await self._disk.objects.size_on_disk(key)) is not None:
+                return size_bytes
+            await self._disk.objects.settle(epoch_of(key), [name_of(key)])
+            await self._disk.verify(key)
+        return 0
 
 
 async def _repeat(work: Callable[[], Awaitable[None]], rest_seconds: float, rest_ratio: float) -> NoReturn:
