@@ -135,15 +135,16 @@ class PlanReader:
             cut = self._cuts.get(name, usual)
             piece = usual_piece if cut is usual else cut.piece_bytes
             while room:
-                number, start = divmod(offset, piece)
-                part, room = room[: piece - start], room[piece - start :]
+                number, start = divmod(offset, piece) if cut.k > 1 else (0, 0)
+                size = piece - start if cut.k > 1 else len(room)
+                part, room = room[:size], room[size:]
                 if not (node := usable[row[number]] if number < min(cut.k, len(row)) > 1 else None):
                     # Each has a fragment to decode from. The first three have any whole copy.
                     others = [it for at in row[: 3 if cut.k == 1 else None] if (it := usable[at])]
                     if not (others := others or [it for at in row if (it := usable[at])]):
                         return None
                     node = others[luck % len(others)]
-                packed = ASK.pack(grant, offset, len(part), 0 if is_last else piece)
+                packed = ASK.pack(grant, offset, len(part), 0 if is_last or cut.k == 1 else piece)
                 shares[node].append(_Ask(_Wanted(name, grant, row, offset, part), packed))
                 offset += len(part)
         return shares

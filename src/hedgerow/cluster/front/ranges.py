@@ -108,7 +108,8 @@ class RangeServer:
         self._live = live
         self._seals = seals
         self._disk = Bodies(Path(live.me.data, "objects"))
-        self._bodies = Cache[Body](_BODIES_KNOWN)
+        self._bodies = live.derived(lambda _: Cache[Body](_BODIES_KNOWN))
+        """For one map, since a move may give this disk another fragment of an object."""
 
     async def serve(self, objects: Objects, token: str, request: ReadRanges) -> list[Bytes]:
         now, opened = time.time(), self._seals.opened
@@ -133,7 +134,7 @@ class RangeServer:
                 others.append((name, offset, room[end : end + length]))
             end += length
         for at in await self._read(own):
-            self._bodies.discard(own_names[at])
+            self._bodies().discard(own_names[at])
             others.append((own_names[at], own[at].offset, own[at].room))
         if others:
             spans = [
@@ -148,13 +149,14 @@ class RangeServer:
         return self._live.me.storage and self._disk.longest_read_seconds() < _HUNG_SECONDS
 
     async def _located(self, names: set[str]) -> dict[str, Body]:
-        bodies = {name: body for name in names if (body := self._bodies.get(name))}
+        known = self._bodies()
+        bodies = {name: body for name in names if (body := known.get(name))}
         if len(bodies) < len(names) and self._has_a_disk():
             with suppress(TimeoutError, Unavailable):
                 async with asyncio.timeout(_HUNG_SECONDS):
                     found = await self._disk.locate({it: self._likely(it) for it in names - bodies.keys()})
                 for name, body in found.items():
-                    self._bodies.put(name, body, 1)
+                    known.put(name, body, 1)
                 bodies |= found
         return bodies
 
