@@ -50,6 +50,9 @@ Rounds alone, by `benchmarks/puts.py 13 6000:1 --tls --rate 60` on a busy machin
 **A pause costs a round's wait more.** In the simulator, with 13 machines and 50 puts a second in a crowd of 45, the slowest put beside one paused holder took 0.32 s for 0.10. Beside two, which is more than the spares, it took 1.4 s for 1.0.
 
 Headers, checks and the call of the codec are now in C, and a name is the first that passes a ranking of slots. Neither was timed by itself.
+A holder asked for a file of each fragment's name, which was 3% of its time on ext4. It now lists a short folder once: 18 µs for ten fragments, against 76 to 82.
+
+On 13 slow separate machines with 800 million rows, one run had `blobs` at 9.3 ms a cycle, where another loan had 21 before. There the kernel took as much time as all programs, and the holders' reads came from the disks.
 
 ## Spares were a quarter of the holders' work
 

@@ -265,6 +265,20 @@ def test_files_from_before_are_read_mended_and_deleted(tmp_path):
     assert objects.list_epochs() == []
 
 
+@pytest.mark.parametrize("files", [1, 40])
+def test_a_round_mends_a_file_from_before_in_its_place(tmp_path, files):
+    old = store(FolderObjects(tmp_path), *(b"old %d" % number for number in range(files)))
+    (path := tmp_path / "00000001" / (name := min(old))).write_bytes(b"bad")
+    stored = {name: old[name]} | {object_name(1, data): data for data in noise(8, 100)}
+
+    async def put():
+        await LoggedObjects(tmp_path).start_puts(stored)
+
+    asyncio.run(put())
+    assert path.read_bytes() == old[name]
+    assert served(LoggedObjects(tmp_path), stored) == set(stored)
+
+
 def churn(folder, seed, acknowledged):
     """Store objects and report them, while emptying a second epoch again and again."""
     objects, rng = LoggedObjects(folder), random.Random(seed)

@@ -4,10 +4,10 @@ import asyncio
 import errno
 import fcntl
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
-from itertools import chain, groupby
+from itertools import chain, groupby, islice
 from pathlib import Path
 from time import monotonic
 from typing import Any, NamedTuple, TypeAlias, TypeVar
@@ -51,6 +51,7 @@ DOUBTED_BYTES = 128 << 20
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
 
+_LOOKS_A_SHORT_LISTING, _SHORT_ENTRIES = 4, 32
 _TORN = "the disk took only a part"
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
@@ -113,8 +114,9 @@ class LoggedObjects(FolderObjects):
     def start_puts(self, objects: Mapping[str, Bytes]) -> asyncio.Future[Any]:
         """The same for many. The small ones of an epoch share one write, and its outcome."""
         puts, small = list[asyncio.Future[None]](), dict[str, list[tuple[str, Bytes]]]()
+        filed = self._with_files(objects)
         for name, data in objects.items():
-            if len(data) > records.LARGEST_BYTES or self.has_file(name):
+            if len(data) > records.LARGEST_BYTES or name in filed:
                 puts.append(spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data)))
             else:
                 small.setdefault(prefix_of(name), []).append((name, data))
@@ -122,6 +124,14 @@ class LoggedObjects(FolderObjects):
             for at in range(0, len(group), RECORDS_A_WRITE):
                 puts.append(self._start_appending(group[at : at + RECORDS_A_WRITE]))
         return puts[0] if len(puts) == 1 else asyncio.gather(*puts)
+
+    def _with_files(self, names: Collection[str]) -> set[str]:
+        """To look for a name that is not there costs the kernel as much as to list a short folder."""
+        if len(names) >= _LOOKS_A_SHORT_LISTING and len(prefixes := set(map(prefix_of, names))) == 1:
+            with suppress(OSError), os.scandir(self.epoch_folder(epoch_of(prefixes.pop()))) as entries:
+                if len(found := {it.name for it in islice(entries, _SHORT_ENTRIES)}) < _SHORT_ENTRIES:
+                    return found.intersection(names)
+        return set(filter(self.has_file, names))
 
     def _start_appending(self, objects: list[tuple[str, Bytes]]) -> asyncio.Future[None]:
         loop = asyncio.get_running_loop()
