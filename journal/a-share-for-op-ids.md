@@ -43,4 +43,6 @@ A run of this share would give wrong answers in any other. So its log gives the 
 
 - A folder keeps op ids among its ids.
 - A store of 0.8.0 keeps those that it had, in both places.
+- Its gain was not timed, and neither was a share of many op ids.
+- A move waits only for the ids of the first share. So if no runs could be stored, as on full disks, new holders read the whole log while operations wait.
 - All three holders read every entry of the log, to find one archived segment in thousands.
