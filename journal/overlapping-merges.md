@@ -35,4 +35,6 @@ Five nodes on eight cores of a busy machine, 200 workers, 10 s, one run each, at
 | Clean merges, median | 85 | 91 |
 | All merges, p99 | 688 | 441 |
 
+On 32 cores, with 500 workers and the plain path too, in turn with the commit before: their median took 179, 239 and 227 ms for 390, 319 and 454, and the merge's p99 was 181, 254 and 242 for 419, 325 and 432.
+
 **What is left.** A refusal lists up to 1,000 ids, and for a scattered attach those lie in a hundred segments, which take four more rounds of reads.

@@ -61,7 +61,17 @@ Only a first write lands outside the queue. So it happens once for a line, and c
 
 With the other work of its time, a front's whole cycle of 100 rows went from 49,500 bytecodes to 29,000 in lists of eight, and from 51,800 to 38,000 alone. Once op ids are archived, it takes 31,600 and 50,200, in one run on a very busy machine.
 A lone cycle in a folder took 24.4, 22.7 and 23.2 ms, in turn with 32.1, 30.9 and 26.9, on a busy machine. Most of that is hand-offs among threads.
-We did not time a cluster with and without these changes on a quiet machine.
+
+Commit `7b603ebb` against its parent, in turn on 32 cores: `hedgerow bench --lean --nodes 5 --cores 4`, 10 s. The native cache was in both, and the states and twins in neither. The host took some processors' time, most in the runs marked †.
+
+| | before | after |
+| --- | --- | --- |
+| 100 rows, 600 workers: fronts, ms a cycle | 3.8, 3.9, 4.4† | 4.1†, 3.2, 2.9 |
+| All roles | 5.8, 5.7, 6.2† | 6.2†, 4.8, 4.4 |
+| 10,000 rows, 500 workers: fronts | 11.2, 9.6, 10.6† | 8.5†, 9.1, 8.9 |
+| All roles | 26.9, 19.1, 21.1† | 18.1†, 18.8, 18.6 |
+
+So a front gains about 0.7 to 1 ms. **The aim of 2.5 ms for all of a small cycle is missed.**
 
 - **No trip was saved.** A cycle still makes six to the leader. A fork must read a head of after its arrival, a segment must be in the log before it asks for rivals, and each of the four answers needs its record.
 - **Each write's pack is still an object,** so packs are half of all objects. Archiving them like op records would make history depend on the index, and change `check`, backups and the collector. One pack for a round of forks would let one job keep another's deleted data.
