@@ -43,3 +43,7 @@ By `py-spy`, `blobs` spend 13% reading the starts of records in their logs, and 
 
 **Why the last were last.** The five clients had equal shares of the load, and were 87% idle: each of their processes has one import in flight, and waits for it. The last sent 127 MB/s and the first 171; we did not find why.
 The host took up to 35% of a server's time, and every put goes to every server. The slowest merges overlap with others: their p99 is 4.5 s, against 0.67 for clean ones. The leader resigned once, with no fault, for losing 24% of its time.
+
+## With rounds
+
+**The questions.** What binds once messages go in rounds? And how long is the pause when all 13 lose power, and six come back empty, among them all holders of a share of the index? One machine has neither the links that refill them nor 13 cold disks.
