@@ -47,3 +47,34 @@ The host took up to 35% of a server's time, and every put goes to every server. 
 ## With rounds
 
 **The questions.** What binds once messages go in rounds? And how long is the pause when all 13 lose power, and six come back empty, among them all holders of a share of the index? One machine has neither the links that refill them nor 13 cold disks.
+
+This was `f2ba7f30`, on a new loan, with a round trip of 4 ms. The links received 4.77 GB/s (188 to 625 MB/s each), so they end at **4,000 cycles a second.**
+
+| phase | took | the limit | half of the clients done | 90%, and the last of five | typical request; slowest 1%, ms |
+| --- | --- | --- | --- | --- | --- |
+| Load 800 million rows | 99 s; 0.8.0 88 | 39 s | 87 s | 99 s | |
+| 30,700 cycles, 1,200 workers | 25 s: 1,230 a second | 7.7 s | All stop by the clock | | Branch 114; 290. Write 560; 1,015. Merge 139; 461. Delete 109; 317. Cycle 944; 1,677 |
+
+| in turn | workers | cycles a second | p99 of merge; of cycle, ms | server CPU, ms | sends | kB on the wire |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f2ba7f30` | 1,200 | 1,230 | 461; 1,677 | 35.6 | 17.7 | 1,676 |
+| `f2ba7f30` | 1,600 | 1,387 | 564; 1,890 | 34.6 | 18.0 | 1,646 |
+| 0.8.0 | 640 | 811 | 758; 1,535 | 61.3 | 53.8 | 1,650 |
+
+At 1,230 a second the servers spent 29% computing, 28 in the kernel, 3 taken by the host, 1 waiting for disks and 38 idle. Links were 43% full, and disks 21% busy.
+
+| at 1,230 a second | cores, of 104 | busy processes | busiest loop: computing, queued for a core, asleep, % |
+| --- | --- | --- | --- |
+| Fronts | 16.1 | 30 | 60, 7, 33 |
+| `blobs` | 11.4 | 26 | 26, 18, 56 |
+| Index | 10.9 | 12 | 54, 19, 27 |
+| Keepers | 2.7 | 11 | 22, 10, 68 |
+| Journal | 1.8 | 12 | 47, 16, 37 (the leader) |
+| The machines' tunnels, and kernel threads | 17 | | |
+
+Half of the work is now the kernel's, and messages are a third of what they were, but bytes are as many. Workers mostly wait for rounds: a write takes 560 ms beside idle cores.
+An index holder spends 48% searching its runs, which small stores do not show. The clients that ended the load last took 18% longer than the first; the load did not gain.
+
+**All were killed, and six came back empty,** with cold caches, 1.1 billion rows and no load. The six were all holders of two of the index's four shares, and the leader. Unsynced writes were not dropped.
+A resubmission was answered 9 s after the start, a scan after 11 and a new branch after 13. **A look-up took 43 s, and a cycle 45,** while the six copied their runs. Every answer was right; `check` was not run.
+Repair then made only 17 MB/s on each empty machine, and `status` said for 80 s that too many nodes had failed, though all calls were served after 45.
