@@ -7,8 +7,9 @@ import pytest
 
 import hedgerow
 from hedgerow.client.reading import streams
-from hedgerow.engine.data import apart, layouts, segments
+from hedgerow.engine.data import layouts, segments
 from hedgerow.engine.reading import reads
+from hedgerow.format import payloads
 
 WRITES, SHORT, LONG_BYTES, LIMIT = 12, 200, 400_000, 1 << 20
 LONG = [f"{write}-{write * 7}" for write in range(WRITES)]
@@ -54,7 +55,7 @@ def test_batches_are_sized_by_the_rows_that_they_have(store):
 def test_a_read_that_proves_too_large_is_divided(store, monkeypatch):
     expected = store.snapshot("long").digest()
     store = hedgerow.connect(store.session.target)
-    monkeypatch.setattr(apart, "_MOST_BYTES", LONG_BYTES + 1000)
+    monkeypatch.setattr(payloads, "MOST_COLUMN_BYTES", LONG_BYTES + 1000)
     assert [table["id"].to_pylist() for table in ways(store, "payload")] == [LONG] * 4
     assert store.snapshot("long").digest() == expected
     assert store.snapshot("long").count(where="payload is not None") == WRITES
