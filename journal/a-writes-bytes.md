@@ -56,6 +56,12 @@ At 0.5, a stall made the test's model gather and shed again. This change alone, 
 
 The host was busy in the first pair. The sends fall clearly; the times are within the noise. Each machine's front then had 0.57 to 0.67 of a core, so the links stay evenly used. Neither change was timed on separate machines by itself.
 
+### Overload
+
+`benchmarks/overload.py --seconds 30 --outage 0` ran once, on the busy machine, with all the other work on rounds. Until the backlog had gone it landed 90 cycles a second, where the capacity was 114 before and 53 afterwards.
+The backlog ended with the load. But 81 of about 7,500 cycles timed out, where [an earlier run](crowds-of-workers.md#result) of ten times the length had 2, and the capacity afterwards fell further than it did then.
+**We did not find why,** nor run the code from before beside it. The larger gate of writes is one suspect, and the machine's other load another.
+
 ### The client
 
 A lone cycle on TLS takes the client 8,300 bytecodes, about 65 system calls and 3.4 ms. It now checks an idle connection with one `poll`, leaves a timeout that stands, and encodes its pages straight into the body.
