@@ -29,6 +29,20 @@ So copying is not enough, and a holder must answer from what it has. A large wri
 
 Copying between holders is deleted with the spares. It cost one hop less, but was a second way to do the same.
 
+## Measured
+
+`benchmarks/index_recovery.py local`, on a quiet machine of 32 cores with one disk. All 13 nodes were killed 12 s after the load, six came back empty, and the others' files had left the page cache. The six had all holders of one share and of the old op ids.
+The write has 5,000 old rows from all over the store, and 5,000 new. Seconds from the start, in three runs:
+
+| rows | branch | old op id | scan of a pin | look-up of 500 | write and merge |
+| --- | --- | --- | --- | --- | --- |
+| 20 million | 2.8, 3.4, 2.9 | 3.0, 3.2, 3.1 | 4.0, 3.8, 3.4 | 4.5, 4.8, 4.1 | 5.1, 5.3, 4.3 |
+| 200 million | 3.3, 3.4, 4.0 | 3.2, 2.9, 3.4 | 4.6, 4.1, 4.9 | 11.6, 8.2, 11.5 | 12.9, 9.5, 12.6 |
+
+That is within the aim of 15 s, but **not level:** 2.5 times, where the aim was 1.5. The tail was empty in these runs, and there were no values. A fault at a high rate adds up to 10 s of writes to read.
+
+Before holders took turns, and with blocks of 32 KiB, seven nodes on eight shared cores took 7.2 s at 20 million rows, and 15.8, 17.5 and 18.5 at 200 million. Each of three holders had fetched 500 MB by then. Those changes, and the helpers', were not timed one by one.
+
 ## Why no "absent" is wrong
 
 | danger | answer |

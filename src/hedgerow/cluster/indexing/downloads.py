@@ -21,6 +21,8 @@ from hedgerow.util.tasks import spawn
 
 _GAP_BLOCKS = 2
 """To read so few more costs less than another read."""
+_DENSE_FRACTION = 1 / 20
+"""With so many of its blocks needed, an object is read whole. A span whose piece is lost costs k reads of its size."""
 _READ_BLOCKS = 512
 """Scattered blocks are read together, up to this many."""
 _URGENT_READS = 8
@@ -137,13 +139,17 @@ class Download:
     def _blocks(self, start: int, stop: int) -> I64:
         return np.arange(start >> index_runs.BLOCK_BITS, -(-stop >> index_runs.BLOCK_BITS))
 
+    def _widened(self, blocks: I64) -> I64:
+        parts, counts = np.unique(blocks // index_runs.PART_BLOCKS, return_counts=True)
+        dense = parts[counts > 2 + index_runs.PART_BLOCKS * _DENSE_FRACTION].tolist()
+        return np.unique(np.concatenate([blocks, *(np.array(self.stored.blocks_of(it)) for it in dense)]))
+
     async def _fetch(self, blocks: I64, is_urgent: bool = True) -> None:
         """A read goes on if its caller leaves, since others may wait for it too."""
         absent = blocks[~self._are_present[blocks]].tolist()
         reads = {self._coming[it] for it in absent if it in self._coming}
-        for batch in _batches(
-            _stretches(np.array([it for it in absent if it not in self._coming], np.int64))
-        ):
+        unasked = np.array([it for it in absent if it not in self._coming], np.int64)
+        for batch in _batches(_stretches(self._widened(unasked))):
             reads.add(read := spawn(self._read(batch, is_urgent)))
             read.add_done_callback(lambda it: it.cancelled() or it.exception())
             self._coming |= {block: read for each in batch for block in each if block not in self._coming}
