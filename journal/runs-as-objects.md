@@ -41,6 +41,14 @@ The write has 5,000 old rows from all over the store, and 5,000 new. Seconds fro
 
 That is within the aim of 15 s, but **not level:** 2.5 times, where the aim was 1.5. The tail was empty in these runs, and there were no values. A fault at a high rate adds up to 10 s of writes to read.
 
+On 13 separate machines with 1.1 billion rows, six emptied machines had all holders of two shares, of 3.9 GB each. In one run, an old op id took 9 s, a scan 11 and a branch 13. **A look-up took 43 s and a write 45,** so there the aim is missed by three times. The tail had been read by 12 s, and every answer was right.
+
+We did not profile that wait. From the code, there are three suspects:
+
+- With six fragments lost, a span whose piece is gone costs seven reads of its size, and a long one the whole object. So an object is now read whole once a twentieth of it is needed. **That came after these runs, and was not timed.**
+- A small search waits behind a large one's reads, which are all tags: 0.8 GB there.
+- One process receives and decodes all of it. The three holders could each take a third of the slots.
+
 Before holders took turns, and with blocks of 32 KiB, seven nodes on eight shared cores took 7.2 s at 20 million rows, and 15.8, 17.5 and 18.5 at 200 million. Each of three holders had fetched 500 MB by then. Those changes, and the helpers', were not timed one by one.
 
 ## Why no "absent" is wrong
