@@ -23,16 +23,18 @@ So with that OpenSSL, nginx's cost is the floor.
 
 ## Figures
 
-`benchmarks/audio_path.py`: five nodes with TLS and four loader workers that shuffle, all on five cores of a busy machine, with 4,000 clips. One run each, before blocks were used again.
+`benchmarks/audio_path.py`, with 3,000 or 4,000 clips, and all processes on five cores. The machine was busy, so equal runs differ by up to 1.8 times. Each cell lists every run that was made in turn with 0.8.0. The first came before blocks were used again.
 
-| | MB/s | client's CPU, s a GB | servers' |
-| --- | --- | --- | --- |
-| 0.8.0 | 601 | 1.85 | 6.12 |
-| From the holders | 1,011 | 1.97 | 2.50, of which 0.5 is the nodes' idling |
-| The same with one node dead | 462 | 2.81 | 7.55 |
-| nginx | 1,516 | 1.60 | 1.36 |
+| five nodes with TLS | MB/s, 0.8.0 | now | servers' CPU s a GB, 0.8.0 | now |
+| --- | --- | --- | --- | --- |
+| Four loader workers that shuffle | 601, 498, 278 | 1,011, 1,052, 807 | 6.1, 7.5, 11.2 | 2.5, 2.3, 3.1 |
+| The same with one node dead | 394 | 384 | 9.6 | 8.9 |
+| One process's scan | 258 | 587 | 8.8 | 2.5 |
 
-That misses the aims of 3.5 times the rate and 0.15 of the CPU, as nginx itself did here.
+So the rate is 1.7, 2.1 and 2.9 times 0.8.0's, for 0.41, 0.30 and 0.27 of the servers' CPU. **That misses the aims of 3.5 and 0.15, and with a node dead nothing is gained.**
+nginx with TLS gave 1,516 and 882 MB/s in the same hour, for 1.4 and 1.8 s a GB. Of our servers' time, 0.3 to 0.6 is in roles that only idle. Planning ahead was not measured alone.
+
+Three nodes with no TLS, which have no hop to save, got no slower in one run: shuffling went from 1,079 to 1,470 MB/s, a scan from 630 to 683, and 256 random clips from 69 to 43 ms.
 
 ## Steps, and what failed
 
@@ -48,6 +50,7 @@ Our wrong guess was that overlap could not hurt. In a folder the commit runs in 
 Four such workers took 8.4 and 11.4 s, against 5.3 and 6.6 without overlap. So a folder's worker now commits at once if `fn` kept its processor busy.
 
 A death may repeat only two batches, so one commit is in flight at most. `fn` still waits if a commit takes longer than it does.
+That seems to have been so on our busy disk, with batches of 64 and a sleep of 32 ms for `fn`: in one run of 3 s its idle time fell only from 52% to 31%, and the median gap from 32 to 13 ms. The aim was 1%. The folder's rule was not timed on a quiet machine.
 
 ## Left
 
