@@ -47,6 +47,15 @@ That includes the holders' reads, and the index's stored runs. **The aim of 3 ms
 
 Rounds alone, by `benchmarks/puts.py 13 6000:1 --tls --rate 60` on a busy machine, one run each: the writer took 1.2 ms a put for 2.7, holders 1.4 for 3.8, and sends fell from 11.9 to 2.6. The median put took 79 ms for 5.
 
+The other aims, with all nodes on eight cores, one run each. Those processes starve, so the times are too high.
+
+| | measured | aim |
+| --- | --- | --- |
+| Sends a put, 13 nodes, 70 puts a second each | 3.3 | 4 |
+| The same on 31 nodes, 20 a second each | 15.6, **missed** | 10 |
+| The writer's ms a put in the first run, with making and naming the object | 2.3, **missed** | 1.2 |
+| `blobs`, ms a cycle of 100 rows, 13 nodes at 562 a second; 11 nodes reported | 1.5, **missed** | 1 |
+
 **A pause costs a round's wait more.** In the simulator, with 13 machines and 50 puts a second in a crowd of 45, the slowest put beside one paused holder took 0.32 s for 0.10. Beside two, which is more than the spares, it took 1.4 s for 1.0.
 
 Headers, checks and the call of the codec are now in C, and a name is the first that passes a ranking of slots. Neither was timed by itself.

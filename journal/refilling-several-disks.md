@@ -24,6 +24,7 @@ Each keeper takes its batches in a random order, so that they seldom ask for the
 
 The runs beside load came second, with warmer caches. **It is still far from the links' rate, and bound by calls:** the profile is flat, and each batch asks every machine.
 So batches have since been filled up again after the gifts have thinned them, and go by the bytes of fragments, up to 16 MiB of objects.
+Four disks of nine, in memory and on eight cores, then took 113 MB a second for 75. That is one run each, half an hour apart, and the first was profiled.
 
 ## `check`
 
