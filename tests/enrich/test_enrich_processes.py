@@ -147,9 +147,10 @@ def test_a_task_reports_its_own_samples(store, n, command, monkeypatch):
     assert done.stdout == "Enriched 70 samples. Nothing is missing.\n", done.stderr
 
 
-def test_a_commit_counts_just_if_it_landed_though_its_worker_died(store, n, command):
+@pytest.mark.parametrize("overlap", ["--overlap", "--no-overlap"])
+def test_a_commit_counts_just_if_it_landed_though_its_worker_died(store, n, command, overlap):
     load(store, n.main, 30)
-    done = command(*enrich(n.main, "dies_around_its_commits", "--batch-size", "10", "--no-overlap"))
+    done = command(*enrich(n.main, "dies_around_its_commits", "--batch-size", "10", overlap))
     assert done.stdout == "Enriched 30 samples. Nothing is missing.\n", done.stderr
     assert done.stderr.count("A worker died") == 2
 

@@ -50,8 +50,8 @@ def coordinators(store, folder):
 
 @pytest.mark.parametrize(
     ("killed_node", "overlap"),
-    [(None, True), (0, False), (1, False), (0, True)],
-    ids=["no-crash", "coordinator-killed", "other-killed", "overlapping"],
+    [(None, True), (0, False), (1, False), (0, True), (1, True)],
+    ids=["no-crash", "coordinator-killed", "other-killed", "overlapping", "other-killed-overlapping"],
 )
 def test_storm(cluster, tmp_path, killed_node, overlap):
     store, noted = hedgerow.connect(cluster["url"], cluster["token"]), tmp_path / "calls"

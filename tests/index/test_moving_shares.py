@@ -260,6 +260,13 @@ def test_a_holder_that_answers_before_it_is_whole_is_caught(simulate, monkeypatc
         simulate(story, zones=(1, 1, 1))
 
 
+def test_the_storm_catches_such_a_holder_too(simulate, monkeypatch):
+    reach = Shard.reach
+    monkeypatch.setattr(Shard, "reach", lambda self, upto: reach(self, upto * self._feed.is_live))
+    with pytest.raises(AssertionError, match="rivals"):
+        simulate(storm, 3, [1] * 5)
+
+
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_old_holders_answer_until_slow_new_ones_can(simulate, monkeypatch, is_planted):
     async def story(network):

@@ -134,7 +134,9 @@ def test_what_cannot_be_copied_is_read_from_the_log(zone, trouble):
             for _ in range(SEGMENTS):
                 zone.log.append(40)
         await zone.start(3)
-        zone.shards = {"node2": zone.shards["node2"]}
+        shards, zone.shards = zone.shards, {"node2": zone.shards["node2"]}
         assert 1 in await zone.check()
+        zone.shards = shards
+        await zone.check()
 
     asyncio.run(main())
