@@ -95,6 +95,21 @@ def test_a_put_of_wrong_bytes_or_one_that_is_cancelled_spoils_no_other_of_its_ro
     without_repair(0, FIVE, story)
 
 
+def test_a_fragment_whose_key_was_damaged_on_its_way_does_not_count():
+    async def story(world):
+        def garbled(handler, body):
+            return handler(bytes(body).replace(name.encode(), other.encode()))
+
+        await world.start()
+        name, other = object_name(1, data := world.random.randbytes(3000)), object_name(1, b"other")
+        for machine in world.machines.values():
+            machine.handlers[PUT.name] = partial(garbled, machine.handlers[PUT.name])
+        with pytest.raises(Unavailable):
+            await world.machines["a"].objects.put(name, data)
+
+    without_repair(0, FIVE, story)
+
+
 def test_the_puts_of_a_slow_round_are_confirmed_together():
     async def story(world):
         await world.start()

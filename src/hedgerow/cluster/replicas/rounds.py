@@ -177,7 +177,7 @@ class Post:
             call = spawn(self._holder.take(since, joined, is_again=is_again()))
         else:
             call = PUT.start(self._peers, node, since, kept)
-        call.add_done_callback(partial(self._end, parcel, is_own, since, self.load.begin(node)))
+        call.add_done_callback(partial(self._end, parcel, tuple(kept), is_own, since, self.load.begin(node)))
 
     def leave(self, parcel: Parcel) -> None:
         """Count a call that a put has ended without. If it fails, repair makes up for it."""
@@ -185,7 +185,15 @@ class Post:
             left[parcel] = monotonic()
             self._backlog_bytes[id] += max(parcel.size_bytes, LEAST_COST_BYTES)
 
-    def _end(self, parcel: Parcel, is_own: bool, since: int, began: float, call: asyncio.Future[Any]) -> None:
+    def _end(
+        self,
+        parcel: Parcel,
+        keys: tuple[str, ...],
+        is_own: bool,
+        since: int,
+        began: float,
+        call: asyncio.Future[Any],
+    ) -> None:
         node, share = parcel.node, None
         try:
             if call.cancelled():
@@ -193,6 +201,8 @@ class Post:
             taken: Taken = call.result() if is_own else PUT.taken(call.result())
             share, parcel.unsound = taken.free_share, taken.unsound
             taken.check(since)
+            if taken.unsound and not set(keys).issuperset(taken.unsound):
+                raise Unavailable(f"a key was damaged on its way to {node.name}")
         except Exception as error:
             if isinstance(error, Unavailable):
                 drop_frames(error)
