@@ -25,6 +25,25 @@ A second reader, who had written none of them, checked the tests that the remedi
 | `test_traps_of_moves.py` | A private method has moved. | As strict: it writes the same notes. |
 | `test_copy_of_an_undone_removal.py` | A sample that was left out became a conflict. | Stricter, but the behaviour was still wrong elsewhere. That reader made it a refusal, so the new tests await another. |
 
+A third reader took every other removed or changed line of the tests. No skip or expected failure was added to an old test.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `enrich/` | Four tests of deaths now pass `overlap=False`, and new ones allow two batches. | **Looser, as the default is:** a death repeats two batches, where 0.8.0 promised one. The changelog says so. Deaths around a commit, and that of another node, now run with overlap too. |
+| `test_moving_shares.py` | A planted early answer is caught by a story of its own, since the storm's seed 0 no longer meets it. | **Was looser:** nothing showed that the storm could catch it. Seeds 1 to 5 do, and one is now a test. |
+| `test_new_machines.py` | After a failed copy, only the newcomer's answers were checked. | **Was looser.** All shards are checked again. The test of paths went with the call that read them. |
+| `test_spares.py` | Deleted with the spares. | `test_stored_runs.py` keeps its limits, and its expected failure passes. The case of a full disk was **lost**, and is restored. Damage is in `test_new_machines.py`. |
+| `copy_histories.py`, `test_copy_of_an_undone_removal.py` | The oracle allows the refusal for a reverted merge. | As the rule demands. It checks the cause from the sender's history, and that no ref changed. None of ten old seeds met it. |
+| `test_holders.py` | Claims ride on questions, and the beat is held at its old 50 ms. | As strict. Squeezing has its own file. At the longest beat, 100 ms, a front no longer leaves a holder that is 200 ms slow, and nothing tests that beat. |
+| `test_key_map.py` | Views must be exact. The count of sorted rows has gone. | Stricter for answers. Sorting is in C, and nothing tests that a scan sorts few pages. |
+| `test_lasting_faults.py` | The collector's new rest is shortened for the old cases. | As strict: they meet the old timing, and a new case has the rest. |
+| `test_words_of_cuts.py` | `custom` is a repeat in any row. | Stricter. |
+| `test_{states,light_requests,rebuilding_copies,starved_leaders,gathering}.py`, `test_runs.py`, `refs_rig.py` | More cases, and ballast that does not compress. | Stricter. |
+| The rest | Names that moved, and the rigs' new parts. | As strict. Each planted fault is still the same fault. |
+
+That reader also read stored runs, the archive's share, read plans, puts in rounds and most of the new C, and garbled 1.3 million light pages. One fault showed.
+If a fragment's *key* was damaged on its way, the holder refused a key that no put knew, and the put counted the fragment as stored. Such a call now fails whole, as in 0.8.0.
+
 ## What broke
 
 | find | cause | remedy |
@@ -69,6 +88,5 @@ Stores and copies that 0.8.0 wrote leaked nothing, nor did exports that were imp
 
 ## Left as it is
 
-- A branch with neither `recording_id` nor `supervisions`, as after `--type recording_id=skip`, is not Lhotse's. Its `custom` and `alignment` go as other columns do.
 - Under a stamp over 30 days ahead, recorded clocks still answer `at`, where the rule alone would refuse. No such answer changed.
 - `--as-stored` for doubtful cuts also lets a later copy leave an undo behind. The command prints that, but a program must read the pin's message.

@@ -243,6 +243,21 @@ def test_a_holder_drops_a_stored_run_only_for_a_fault_of_that_run(simulate, monk
     simulate(story)
 
 
+def test_none_are_stored_while_a_disk_is_short_of_room(simulate):
+    async def story(network):
+        async def is_short_of_room():
+            return is_short
+
+        is_short, network.shelf.catalog.objects.is_short_of_room = True, is_short_of_room
+        await fill(network, 70)
+        assert not network.shelf.runs() and not network.shelf.objects.stored
+        is_short = False
+        await asyncio.sleep(60)
+        assert network.shelf.runs()
+
+    simulate(story)
+
+
 def test_runs_that_an_older_release_left_are_stored_and_its_spares_go(simulate, monkeypatch):
     async def story(network):
         with monkeypatch.context() as patch:
