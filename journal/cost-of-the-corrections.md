@@ -40,4 +40,33 @@ A new cluster of seven or more machines [keeps more copies](bugs/three_machines_
 
 0.5.0 kept three copies, and stored 1.3 MB, at every size. The nodes share one disk, so the table does not predict separate machines, which were not measured.
 
+## Other costs
+
+- A folder syncs twice for each commit, and peaks about a fifth lower. A rerun of an import reads the stored audio that it names. A backup takes about twice as long.
+- Some imports [read the branch's ids](../docs/reference/corpus-formats.md), unless they are given `--id-column`. After a revert, one with that option, or with audio found by name, reads the branch's log.
+- Default clusters of 7, 9 and 15 machines store 1.3, 1.7 and 2.7 times as much, and [peak lower](#more-zones).
+- After a cold start, collection waits until every machine of a majority of zones answers, and what its first round finds unpublished stays for a week. If a machine was down, so does what refused writes leave in the next two hours.
+- Each node syncs a probe every second, and is out while its disk alone stalls for over 3 s.
+- A node syncs each object log that has grown, and hashes its unsynced end at a start. `status` tries every link between nodes.
+- Merges that each bring a `detach` land one at a time: about 60 a second on one node of four cores, where it was 520.
+- A refused call with an op id of its own is sent twice, and leaves an empty key until that op id has an outcome. Only a client of 0.6.0 can use that op id again.
+- `snapshot(at=)`, and `log` with a time, write the branch's ref if its head is older than that time, so they wait for a folder's paused writer. A reader that cannot write a folder, or has it on a shared file system, waits up to 2 s instead, and for a paused writer on its own host.
+- A listing or plain delete whose records of merges end in a deleted branch reads up to 10,000 refs and 4,096 more commits.
+- While neither side has all of a subset's source, a merge into the subset's branch looks each value up there.
+- A front that merges asks the index for lost segments every 2 s, and for each commit that is older than that. A fresh process on a folder updates its index before it merges.
+- A turn in a shared folder takes about ten more calls to its server, and fetches the refs twice: about 0.3 s for 50 MB on bindfs. The turn after a killed writer's rewrites them, by way of `TMPDIR`. `accept-refs` reads every commit, so give a large store a longer timeout.
+- A folder holds up to 8 MiB in `writer/ballast`, so that `gc` has room on a disk that another program has filled.
+- Replaced blocks of the log and tables of refs are kept for up to a week: the last 4,096 objects while there is room, and all from before a cold start. `gc`, `accept-refs` and `gc` again free the latter from a full disk.
+- After a passing failure, two nodes may run one trunk's queue for 10 s. While most zones' objects are silent, no merge lands. With a wrong address, `gc` and `check` take 75 s to fail.
+- A `copy` that builds on no earlier one reads the logs of the pin and of those that were sent.
+- Nested Python values take up to 70% longer to convert. A correction of numbers for whole recordings reads the corrected rows.
+- Checking that a million ids in a list name the groups of a grouped Series takes 0.5 to 4 s. A first number in a whole recording's row can cost three scans for each such column.
+- Polls of `status`, `/health` and `/metrics` add and delete a key in the bucket, and a silent node delays a start by 3 s. Nodes that reach it by different endpoints allow no failure.
+- A mix by duration reads ids too, and with no `order` starts about 1.3 s later for each million.
+- Under `--replace`, a repeated path's audio may be read twice. A NeMo manifest with an `id` is read up to twice more.
+- A NeMo or Lhotse export renames each clip at the end, and keeps its path in memory until then.
+- A copied revert reads the history and payloads of each sample with a hidden value.
+- Copying a later pin repeats the writes of samples that changed more than once: a key that was computed again takes about 30 s for 240,000 rows. It takes a write for each commit that removed something, and reads the whole log if a column changed its type.
+- A late call to a bucket is sent up to five times. After a full collection that frees over 10,000 packs, the next comes sooner.
+
 [Each bug's account](bugs) has its other costs.
