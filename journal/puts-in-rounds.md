@@ -61,7 +61,7 @@ The other aims, with all nodes on eight cores, one run each. Those processes sta
 Headers, checks and the call of the codec are now in C, and a name is the first that passes a ranking of slots. Neither was timed by itself.
 A holder asked for a file of each fragment's name, which was 3% of its time on ext4. It now lists a short folder once: 18 µs for ten fragments, against 76 to 82.
 
-On 13 slow separate machines with 800 million rows, one run had `blobs` at 9.3 ms a cycle, where another loan had 21 before. There the kernel took as much time as all programs, and the holders' reads came from the disks.
+On 13 slow separate machines with 800 million rows, one run had `blobs` at 9.3 ms a cycle, where another set of machines had 21 before. There the kernel took as much time as all programs, and the holders' reads came from the disks.
 
 ## Spares were a quarter of the holders' work
 

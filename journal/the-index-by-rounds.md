@@ -28,7 +28,7 @@ A share's loop sees every write, however many shares there are. More shares only
 With rounds of commits and of puts too, 13 nodes on 16 busy cores made 455 cycles a second with 19.3 sends. The index took 7.0 ms of 29.5: a first holder 0.95, of which 0.7 on its loop, and the others 0.3 to 0.5.
 By `perf`, 46% was its native module, in a flat profile, 27% Python and 15% the kernel. At that rate a loop keeps its native work, up to 0.3 of its time, and a holder's rounds were only a few segments long. They have since come to follow the fronts' beat, which was not timed by itself.
 
-On [13 slow machines](where-the-time-goes.md) with 800 million rows, one run each and on separate loans, the index took 11.2 cores at 693 cycles a second before, and 10.9 at 1,230 after. Its busiest loop computed for 870 µs a cycle, and then 440.
+On [13 slow machines](where-the-time-goes.md) with 800 million rows, one run each and on different sets of them, the index took 11.2 cores at 693 cycles a second before, and 10.9 at 1,230 after. Its busiest loop computed for 870 µs a cycle, and then 440.
 Of what is left, searches are 34%, writing runs 14% and adding claims 9%. A quarter of the loop is searches that a thread could do, at [some cost in all](unreleased/look-ups-at-the-second-holder.md#what-lost).
 
 One share of four, in one process with no network, on a busy machine:

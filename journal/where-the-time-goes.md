@@ -5,11 +5,11 @@ One machine cannot say. Its 13 nodes share 32 cores and one disk, and have no li
 The same run is repeated after each large change, in turn with 0.8.0.
 
 **Method.** Eighteen virtual machines of eight cores and 32 GiB, with a round trip of 3 ms, and the servers as `cluster init` leaves them, with TLS. `benchmarks/time_spent.py` sampled each machine every second.
-Their traffic goes through tunnels that use their own cores. Machines differ by two times from one loan to the next, so only runs in turn compare. Every figure is one run, and no answer was wrong.
+Their traffic goes through tunnels that use their own cores. Machines differ by two times from one set to the next, so only runs in turn compare. Every figure is one run, and no answer was wrong.
 
 ## Before the work on rounds (`c6769c18`)
 
-These were slow machines: 0.8.0 took 80 ms a cycle on them, and 38 on an earlier loan.
+These were slow machines: 0.8.0 took 80 ms a cycle on them, and 38 on an earlier set.
 
 **The limits, measured.** With every server sending to every other, the 13 links received 3.74 GB/s (181 to 405 MB/s each), and that alone took 38% of the cores. Disks wrote 1 GB/s or more.
 A cycle needs at least 1,193 kB on the wire: 413 of upload, 572 of fragments, 192 of claims and 16 of records. So the links end at **3,140 cycles a second.** Disks (740 kB) and the bytes' own CPU (8 ms here) would allow over twice that.
@@ -48,7 +48,7 @@ The host took up to 35% of a server's time, and every put goes to every server. 
 
 **The questions.** What binds once messages go in rounds? And how long is the pause when all 13 lose power, and six come back empty, among them all holders of a share of the index? One machine has neither the links that refill them nor 13 cold disks.
 
-This was `f2ba7f30`, on a new loan, with a round trip of 4 ms. The links received 4.77 GB/s (188 to 625 MB/s each), so they end at **4,000 cycles a second.**
+This was `f2ba7f30`, on a new set of machines, with a round trip of 4 ms. The links received 4.77 GB/s (188 to 625 MB/s each), so they end at **4,000 cycles a second.**
 
 | phase | took | the limit | half of the clients done | 90%, and the last of five | typical request; slowest 1%, ms |
 | --- | --- | --- | --- | --- | --- |
