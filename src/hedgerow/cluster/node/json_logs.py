@@ -24,9 +24,13 @@ class _JsonLines(logging.Formatter):
 
 
 def _is_news(record: logging.LogRecord) -> bool:
-    """uvloop reports a TLS write just after the peer has left as fatal, and then closes as it would anyway."""
-    error = record.exc_info[1] if record.exc_info else None
-    return not (
+    """False if a peer has merely left.
+
+    uvloop reports a TLS write just after that as fatal, and then closes as it would anyway. aiofastnet reports a
+    handshake that was reset by the error's class, which cannot be formatted.
+    """
+    error: object = record.exc_info[1] if record.exc_info else None
+    return error is not ConnectionResetError and not (
         record.getMessage().startswith("Fatal error on SSL protocol")
         and isinstance(error, RuntimeError)
         and str(error).endswith("the handler is closed")
