@@ -78,3 +78,44 @@ An index holder spends 48% searching its runs, which small stores do not show. T
 **All were killed, and six came back empty,** with cold caches, 1.1 billion rows and no load. The six were all holders of two of the index's four shares, and the leader. Unsynced writes were not dropped.
 A resubmission was answered 9 s after the start, a scan after 11 and a new branch after 13. **A look-up took 43 s, and a cycle 45,** while the six copied their runs. Every answer was right; `check` was not run.
 Repair then made only 17 MB/s on each empty machine, and `status` said for 80 s that too many nodes had failed, though all calls were served after 45.
+
+## With rounds, the C codec and the shared refill (`d80ceb94`)
+
+Other machines again, with a round trip of 3 ms. The links received 4.38 GB/s (229 to 528 MB/s each), so they end at **3,670 cycles a second.**
+
+| phase | took | the limit | half of the clients done | 90%, and the last of five | typical request; slowest 1%, ms |
+| --- | --- | --- | --- | --- | --- |
+| Load 800 million rows | 101 s; 0.8.0 108 | 42 s | 92 s | 100 s | |
+| 31,300 cycles, 1,700 workers | 25 s: 1,253 a second | 8.5 s | All stop by the clock | | Branch 153; 437. Write 773; 1,522. Merge 183; 706. Delete 146; 506. Cycle 1,288; 2,657 |
+
+| in turn | workers | cycles a second | p99 of merge; of cycle, ms | server CPU, ms | sends | kB on the wire |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d80ceb94` | 1,700 | 1,253 | 706; 2,657, which is too slow to count | 41.4 | 19.7 | 1,731 |
+| `d80ceb94` | 1,150 | **1,243** | 440; 1,551 | 36.4 | 18.3 | 1,618 |
+| 0.8.0 | 640 | 652 | 1,309; 2,161, also too slow | 75.0 | 63.9 | 1,615 |
+
+So it is 1.9 times 0.8.0 here, and was 1.7 on the machines before. It takes **three times the limit.** Neither release's number of workers was searched for.
+
+At 1,253 a second the servers spent 34% computing, 31 in the kernel, 3 taken by the host, 1 waiting for disks and 30 idle. Links were 48% full, and disks 24% busy.
+Fronts took 20.1 cores, `blobs` 12.7, the index 12.4, keepers 2.9, the journal 2.0, and tunnels and kernel threads 18. The slowest merges overlap with others: 4.4 s at the p99, and one took 12.
+
+**What stands in the way.**
+
+- More workers add only waiting, though 30% of the cores are idle. The busiest machine was 19% idle, its `blobs` loops were queued for a core as long as they ran, and every round of puts goes to it. That it sets the pace is inferred.
+- `blobs` take 9 to 10 ms here, and 3 to 4 on one machine in memory. Real disks, packets and TLS are the difference, and the last changes to holders show no gain here.
+- The index takes 10 ms, half of it in searches at this size. Its busiest loop and the leader's are 70% full, so they would end near 1,800 a second.
+- A cycle still moves 1,620 kB, where 1,193 would do. With full links the tunnels alone take 30% of the cores.
+
+**The same loss of six machines,** with 1.1 billion rows: a resubmission after 7 s, a branch after 10, a scan after 11, **a look-up after 44 and a cycle after 48.** So reading a run's object whole gained nothing.
+Each empty machine now refilled at about 100 MB/s. Every answer was right; `check` was not run, and neither was a load.
+
+## On one machine
+
+`hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
+
+| commit | workers | cycles a second | server CPU, ms | 0.8.0 beside it, with 640 workers |
+| --- | --- | --- | --- | --- |
+| `a1c16ef5`: the beat, the index by rounds, pages as sent, stored runs | 640 | 871, 829, 900 | 29.0, 29.0, 26.6 | 581, 586, 581 at 43.9, 43.1, 40.2 |
+| `5f3afd72`: and puts in rounds, the plain path, fuller fronts | 1,200 | 1,013, 1,095, 1,264 | 23.4, 20.6, 18.2 | 557, 627, 681 at 44.0, 37.0, 36.0 |
+
+The middle run of the last row has fronts at 8.6 ms, the index at 5.9, `blobs` at 3.0, keepers at 1.7 and the rest at 1.5.

@@ -17,7 +17,7 @@ from hedgerow.cluster import local
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
-OTHER_PAGES = [ROOT / "CHANGELOG.md", *ROOT.glob("[a-z]*/README.md")]
+OTHER_PAGES = [ROOT / "CHANGELOG.md", ROOT / "ERRATA.md", *ROOT.glob("[a-z]*/README.md")]
 RUNNABLE = [page for page in PAGES if examples(page) and page.name != "benchmarks.md"]
 
 
