@@ -369,8 +369,9 @@ def note_surprise(world, _, *arguments):
     ]
 
 
-def simulate(seed, names, story, settings=(), is_coded=False):
-    """Run `await story(world)`."""
+@contextmanager
+def simulated(seed, names, settings=(), is_coded=False):
+    """A world whose loop is the caller's to run and to close."""
     with ExitStack() as stack:
         memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
         world = World(
@@ -401,6 +402,12 @@ def simulate(seed, names, story, settings=(), is_coded=False):
 
         stack.enter_context(patch.object(keeper.logger, "warning", partial(note_surprise, world)))
         stack.enter_context(world.patches)
+        yield world
+
+
+def simulate(seed, names, story, settings=(), is_coded=False):
+    """Run `await story(world)`."""
+    with simulated(seed, names, settings, is_coded) as world:
 
         async def run():
             try:
