@@ -109,14 +109,16 @@ class Client(remote.Remote):
             if node.is_down:
                 site.check_health(node)
         machine = site.world.random.choice([it for it in site.fronts if it.handlers])
-        return None, site.run(site.take(machine, self._token, data["position"].to_pylist(), request.takes_plan))
+        return None, site.run(
+            site.take(machine, self._token, data["position"].to_pylist(), request.takes_plan)
+        )
 
 
 class Site:
     """The fronts, the clips that they serve, and one process of clients. It judges every answer of a holder."""
 
     def __init__(self, world):
-        self.world, self.run = world, world.loop.run_until_complete
+        self.world = world
         self.parts, self.clips, self.fronts = {}, [], {}
         """A clip is a list of chunks, or else what its row has inline."""
         self.grants = {}
@@ -140,6 +142,13 @@ class Site:
         ]:
             world.patch(*setting)
 
+    def run(self, work):
+        try:
+            return self.world.loop.run_until_complete(work)
+        finally:
+            if self.world.bugs:
+                raise self.world.bugs[0]
+
     def wall_time(self):
         return START + self.world.loop.now + self.skipped_seconds
 
@@ -149,7 +158,7 @@ class Site:
             if machine not in self.fronts and machine.node.id in self.world.map.zones():
                 live, seals = Peers(self.world, machine).live, ranges.Seals("secret")
                 self.fronts[machine] = ranges.Planner(live, seals), ranges.RangeServer(live, seals)
-                self.world.spawn(machine._follow(live, self.world.map_lag))
+                self.world.loop.call_soon(self.world.spawn, machine._follow(live, self.world.map_lag))
                 address = holders.parse_address(machine.node.address("front"))
                 self.nodes.all = self.nodes.all | {address: nodes.Node(address, self.nodes)}
 
@@ -193,7 +202,9 @@ class Site:
         table = self.fronts[machine][0].planned(token, table)
         record = holders._holders(table.schema.field(PLAN).metadata[HOLDERS]).record()
         for position, plan in zip(positions, table[PLAN].to_pylist(), strict=True):
-            for chunk, (grant, *_) in zip(self.chunks(position), record.iter_unpack(plan or b""), strict=True):
+            for chunk, (grant, *_) in zip(
+                self.chunks(position), record.iter_unpack(plan or b""), strict=True
+            ):
                 self.grants[token, grant] = chunk, self.wall_time()
         return wire.decode(wire.encode(None, table), None)[1]
 
@@ -265,6 +276,4 @@ def five_nodes(seed):
             yield site
         finally:
             for machine in world.machines.values():
-                site.run(machine.crash())
-            if world.bugs:
-                raise world.bugs[0]
+                world.loop.run_until_complete(machine.crash())

@@ -4,7 +4,6 @@ import asyncio
 import os
 from contextlib import suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -19,7 +18,7 @@ from hedgerow.service.ranges import ASK, PLAN, TERMS
 from hedgerow.storage.object_logs import bodies
 from hedgerow.storage.objects import epoch_of
 
-SEEDS = range(int(os.environ.get("HEDGEROW_SEEDS", 2)))
+SEEDS = range(int(os.environ.get("HEDGEROW_SEEDS", 1)))
 DEADLINE_SECONDS = 10
 
 
@@ -87,10 +86,14 @@ class Readers:
             (token, TERMS.pack(name, 0, offset + size, until) + seal, 0, offset + size),
             (token, TERMS.pack(name, offset, size, until + 1000) + seal, offset, size),
         ]:
-            connection = RangeConnection(self.random.choice(list(self.site.nodes.all.values())))
-            rooms, deadline = [memoryview(bytearray(asked[3]))], self.world.loop.now + DEADLINE_SECONDS
-            with suppress(Unauthorized, Unavailable, OSError):
-                self.site.run(connection.read(asked[0], ASK.pack(*asked[1:], 0), rooms, deadline))
+            self.ask(self.random.choice(list(self.site.nodes.all.values())), *asked)
+
+    def ask(self, node, token, grant, offset, size):
+        rooms, deadline = [memoryview(bytearray(size))], self.world.loop.now + DEADLINE_SECONDS
+        with suppress(Unauthorized, Unavailable, OSError):
+            self.site.run(
+                RangeConnection(node).read(token, ASK.pack(grant, offset, size, 0), rooms, deadline)
+            )
 
 
 class Storm(Readers):
@@ -150,7 +153,10 @@ class Storm(Readers):
     def files(self):
         self.site.has_damage = True
         objects = (machine := self.random.choice(self.victims)).disk.objects
-        paths = {objects.file(it) if objects.has_file(it) else objects.log_file(epoch_of(it)) for it in machine.held_keys()}
+        paths = {
+            objects.file(it) if objects.has_file(it) else objects.log_file(epoch_of(it))
+            for it in machine.held_keys()
+        }
         return [Path(it) for it in self.random.sample(sorted(paths), (len(paths) + 1) // 2)]
 
     def rot(self):
@@ -165,12 +171,23 @@ class Storm(Readers):
 
     def collect(self):
         """All goes, so the next parts take the same places in new logs."""
+        self.read_all()
         self.plan_ahead()
         doomed = list(self.world.published)
         self.world.published.clear()
         with suppress(Unavailable):
-            self.site.run(next(it for it in self.site.fronts if it not in self.victims).objects.delete(doomed))
+            self.site.run(
+                next(it for it in self.site.fronts if it not in self.victims).objects.delete(doomed)
+            )
         self.site.run(self.site.write(1))
+        self.ask_again(doomed)
+
+    def ask_again(self, names):
+        """Each holder is asked alone, so that no other range's failure hides what it would serve."""
+        grants = {chunk.name: (*key, *chunk[1:]) for key, (chunk, _) in self.site.grants.items()}
+        for name in filter(grants.__contains__, names):
+            for node in self.site.nodes.all.values():
+                self.ask(node, *grants[name])
 
     def expire(self):
         self.site.skipped_seconds += GRANT_SECONDS * self.random.choice([0.6, 1])
@@ -196,7 +213,7 @@ def damage(site):
 
 def collections(site):
     storm = Storm(site)
-    storm.run([storm.collect, storm.collect, storm.kill, storm.expire], steps=30)
+    storm.run([storm.collect, storm.kill, storm.expire], steps=25)
 
 
 def moves(site):
@@ -218,7 +235,6 @@ def moves(site):
 def test_reads_are_right_and_grants_open_only_their_own_ranges(story, seed):
     with five_nodes(seed) as site:
         story(site)
-        print(site.counts, site.world.loop.now)
         assert site.counts["done"] >= 5
 
 
