@@ -9,6 +9,7 @@ import random
 from collections import Counter
 from contextlib import contextmanager
 from http import HTTPStatus
+from itertools import pairwise
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -170,7 +171,7 @@ class Site:
             await luck.choice([it for it in self.fronts if it.handlers]).objects.put(name, data)
             self.parts[name] = self.world.published[name] = data
             ends = [0, *sorted(luck.sample(range(1, size), 3)), size]
-            chunks += [Chunk(name, start, stop - start) for start, stop in zip(ends, ends[1:], strict=False)]
+            chunks += [Chunk(name, start, stop - start) for start, stop in pairwise(ends)]
         self.clips += [None, b"", b"inline", luck.sample(chunks, 2), *([it] for it in chunks)]
 
     def chunks(self, position):

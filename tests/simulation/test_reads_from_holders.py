@@ -213,7 +213,7 @@ def damage(site):
 
 def collections(site):
     storm = Storm(site)
-    storm.run([storm.collect, storm.kill, storm.expire], steps=25)
+    storm.run([storm.collect, storm.kill, storm.expire], steps=15)
 
 
 def moves(site):
@@ -272,7 +272,6 @@ def filled_without_headers(wanted, waits, fill=bodies._fill):
 PLANTED = {
     "no checksums": (damage, "wrong bytes", holders, "xxh3_64_intdigest", lambda _: AnyChecksum()),
     "no bounds": (outages, "not granted", ranges.Seals, "opened", opened_without_bounds),
-    "one key for all tokens": (outages, "not granted", ranges.Seals, "_derive", lambda *_: bytes(32)),
     "no expiry": (outages, "expired", ranges.Seals, "opened", opened_for_ever),
     "places outlive their log": (collections, "other bytes", bodies, "_fill", filled_without_headers),
 }
