@@ -1,7 +1,7 @@
 """Reads ranges of objects straight from the copies and fragments on this disk, for callers who check the bytes."""
 
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -60,10 +60,14 @@ class Bodies(LoggedObjects):
         """Returns the indexes of those that could not be read."""
         return await self._in_thread("read", partial(_fill, ranges, waits=True))
 
-    def _locate(self, name: str, candidates: Iterable[Held]) -> Body | None:
+    def _locate(self, name: str, candidates: Sequence[Held]) -> Body | None:
+        likely = [key_of(name, held) for held in candidates]
+
         def logged(listing: Listing) -> Body | None:
-            for record in listing.find_all({hash_of(name)}):
-                key, file = name + record.digest[records.DIGEST_BYTES :].hex(), self.log_file(epoch_of(name))
+            """For a while after a move, the log has this node's old fragment too."""
+            file, found = self.log_file(epoch_of(name)), listing.find_all({hash_of(name)})
+            keyed = [(name + it.digest[records.DIGEST_BYTES :].hex(), it) for it in found]
+            for key, record in sorted(keyed, key=lambda each: each[0] not in likely):
                 header = os.pread(descriptor := listing.log.descriptor, records.HEADER_BYTES, record.offset)
                 body = _body(key, file, descriptor, record.start, record.length)
                 return body._replace(header_at=record.offset, header=header)
@@ -71,7 +75,7 @@ class Bodies(LoggedObjects):
 
         if body := self._with_log(epoch_of(name), logged):
             return body
-        for key in (key_of(name, held) for held in candidates):
+        for key in likely:
             with suppress(FileNotFoundError), open(self.file(key), "rb", 0) as file:
                 return _body(key, self.file(key), file.fileno(), 0, os.fstat(file.fileno()).st_size)
         return None
