@@ -119,3 +119,15 @@ Each empty machine now refilled at about 100 MB/s. Every answer was right; `chec
 | `5f3afd72`: and puts in rounds, the plain path, fuller fronts | 1,200 | 1,013, 1,095, 1,264 | 23.4, 20.6, 18.2 | 557, 627, 681 at 44.0, 37.0, 36.0 |
 
 The middle run of the last row has fronts at 8.6 ms, the index at 5.9, `blobs` at 3.0, keepers at 1.7 and the rest at 1.5.
+
+`d80ceb94` in turn with 0.8.0, on such a machine, in runs of 4 to 10 s:
+
+| `hedgerow bench` | cycles a second | server CPU, ms | 0.8.0 |
+| --- | --- | --- | --- |
+| `--lean --nodes 5 --cores 4 --saturate 800`; 400 for 0.8.0 | 1,132, 1,330, 1,311 | 19.4, 16.6, 16.5 | 421, 449, 449 at 40.5, 34.1, 34.6 |
+| With `--batch-rows 100 --saturate 2000`; 1,000 for 0.8.0 | 3,529, 3,464, 3,868 | 4.3, 4.2, 4.3 | 272, 283, 286 at 45.6, 47.5, 43.2 |
+| A lone client of three nodes | 46, 45, 43 | 29, 30, 32 | 41, 48, 39 at 39, 29, 37 |
+| A folder, eight workers | 105, 118, 103 | | 85, 92, 83 |
+
+**The first two rows flatter the new code.** 0.8.0 was past its p99 limits in both, and we did not find why it fell so far in the second. With 256 and 768 workers it has taken 24 to 31 ms, and 9.3 to 10.5.
+Against those, the gains are about 1.6 and 2.3 times.
