@@ -43,6 +43,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [copy-carries-content](copy-carries-content.md) | A copy merges the pins that both stores have, and writes the pin's content over them. | Stands |
 | [notes-that-versions-share](notes-that-versions-share.md) | Notes of reverts and detaches are typed, in tries that versions share. | Stands |
 | [what-a-copy-cannot-know](what-a-copy-cannot-know.md) | A copy names the fields with replaced words, and every pin that it cannot correct. | In part: doubtful cuts are refused. |
+| [reviews](reviews.md) | A review is the merge on a scratch engine, which spills to a file, and a sample has each kind of change. | Stands |
 | [doubtful-cuts](doubtful-cuts.md) | A cut that may hold replaced words is refused, and no word is searched for. | Stands |
 | [a-copy-refuses-what-it-cannot-carry](a-copy-refuses-what-it-cannot-carry.md) | Stale values, doubtful cuts and undos that would stay behind stop a copy before it pins. | Stands |
 
@@ -206,6 +207,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [new-audio-comes-with-its-times](new-audio-comes-with-its-times.md) | A line that changes a row's audio gives all its times, or is reported. | Stands |
 | [the-same-clip-under-another-id](the-same-clip-under-another-id.md) | An import stops at a clip that the branch has under another id. | Stands |
 | [reads-in-a-long-log](reads-in-a-long-log.md) | Checked states are kept by leaf, in tables that have a budget. | Stands |
+| [the-page](the-page.md) | Ticks stay in the browser, and a notebook embeds small clips. | Stands |
 | [links](links.md) | Clients fetch linked audio, and absorbed bytes are rows of a hidden branch. | Stands |
 
 ## Testing and measuring

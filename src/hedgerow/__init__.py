@@ -39,9 +39,10 @@ from hedgerow.errors import (
 from hedgerow.util import forks, threads  # noqa: F401
 
 if TYPE_CHECKING:
-    from hedgerow.api.differences import Origin
+    from hedgerow.api.differences import Change, Origin
     from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Finding, RefInfo
     from hedgerow.api.report import EnrichmentReport
+    from hedgerow.client.reading.changes import Review
     from hedgerow.client.snapshot import Snapshot
     from hedgerow.client.store import Branch, Store, accept_refs, connect, restore
     from hedgerow.enrich.protocol import RunInfo
@@ -51,7 +52,8 @@ else:
         **dict.fromkeys(("Branch", "Store", "accept_refs", "connect", "restore"), "client.store"),
         **dict.fromkeys(("Checked", "Collected", "Commit", "Copied", "Finding", "RefInfo"), "api.outcomes"),
         "EnrichmentReport": "api.report",
-        "Origin": "api.differences",
+        **dict.fromkeys(("Change", "Origin"), "api.differences"),
+        "Review": "client.reading.changes",
         "RunInfo": "client.pickles",
         "_unpickled": "client.session",
     }
@@ -71,6 +73,7 @@ else:
 __all__ = [
     "AlreadyExists",
     "Branch",
+    "Change",
     "Checked",
     "Collected",
     "Commit",
@@ -87,6 +90,7 @@ __all__ = [
     "OpIdReused",
     "Origin",
     "RefInfo",
+    "Review",
     "RunInfo",
     "Snapshot",
     "SourceChanged",

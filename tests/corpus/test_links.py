@@ -467,3 +467,19 @@ def test_a_backup_counts_the_links_of_its_own_instant(alone, n, tmp_path, monkey
 
     monkeypatch.setattr(counting, "count", late)
     assert [alone.store.backup(tmp_path / "backup").linked for _ in "12"] == [len(CLIPS), 0]
+
+
+def test_a_review_names_linked_clips_as_stored_ones_and_absorbs_none(alone, n):
+    alone.load()
+    alone.load("stored", link=False)
+    alone.store.create_branch(n.empty)
+    alone.lose_source()
+    linked, stored = (
+        {each.id: each.new["payload"] for each in alone.store.review(name, n.empty).changes() if not each.key}
+        for name in (n.main, n.stored)
+    )
+    assert linked == stored
+    assert {id: each["size"] for id, each in linked.items()} == {id: len(it) for id, it in CLIPS.items()}
+    assert list(alone.store.review(n.stored, n.main).changes()) == []
+    with pytest.raises(SourceChanged):
+        alone.at().get(["large"], ["payload"])

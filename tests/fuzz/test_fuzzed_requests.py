@@ -100,6 +100,8 @@ def reads(node):
         (messages.TryMerge(head, node.branch, "merge"), None),
         (changes.ListParts(first, head, 0), None),
         (changes.Compare(first, head, call(changes.ListParts(first, head, 0))), None),
+        (changes.ReviewMerge(head, node.branch, "merge"), None),
+        (changes.GetChanged(first, head, None, changes.Merging("a", "b", "source", False)), ids),
         (changes.GetHistory(head, "a"), None),
         (protocol.GetScope(node.branch, "p", ("k",)), None),
         (protocol.FindGaps(job, protocol.Survey(1, head, 0, 3), columns, columns), None),

@@ -12,6 +12,7 @@ DIFF_SCHEMA = pa.schema([(name, pa.string()) for name in ("id", "producer", "key
 MAX_CELLS = 1 << 18
 """The most rows and values that one request compares."""
 
+MergePolicy: TypeAlias = Literal["merge", "into", "source"]
 State: TypeAlias = Literal["current", "equal", "superseded", "removed", "left out"]
 
 
@@ -22,6 +23,30 @@ class Part(NamedTuple):
     first_key: int
     cells: int
     """How many rows or values it has. Large ones count as several."""
+
+
+class Merging(NamedTuple):
+    """The names of a merge's two commits, and all else that its result depends on."""
+
+    source: str
+    into: str
+    policy: MergePolicy
+    is_protected: bool
+    signature: bytes = b""
+    """That of the rehearsal in which parts were first numbered."""
+
+
+@public()
+class Change(msgspec.Struct, frozen=True):
+    """A row or an attached value that differs. A side that lacks it has None."""
+
+    id: str
+    producer: str | None
+    key: str | None
+    change: Literal["added", "removed", "changed"]
+    old: Any
+    new: Any
+    """For a row, a dict of the columns that differ. A payload is given by its `size` and `hash`."""
 
 
 @public()

@@ -25,6 +25,7 @@ COMMANDS = {
     "sql": ("query:sql", "Run a DuckDB query on a ref."),
     "diff": ("changes:diff", "Show the rows and keys that differ between two refs."),
     "history": ("changes:history", "Show which commit gave a sample each of its values."),
+    "ui": ("ui:ui", "Serve a page for listening to samples and reviewing merges."),
     "copy": ("copy:copy", "Copy a pin to another store, with the same digest."),
     "backup": ("backup:backup", "Copy the whole store, with its history, to a folder."),
     "restore": ("backup:restore", "Fill an empty store from a backup."),

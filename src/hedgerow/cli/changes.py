@@ -4,28 +4,60 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterator
+from typing import Literal
 
 import click
 import pyarrow as pa
 
-from hedgerow import Commit, Snapshot, Store
+from hedgerow import Commit, Origin, Review, Snapshot, Store
 from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import describe, echo_json, echo_table, exact, exact_time, safe, signer
+from hedgerow.cli.output import (
+    describe,
+    describe_counts,
+    echo_json,
+    echo_table,
+    exact,
+    exact_time,
+    safe,
+    signer,
+)
+from hedgerow.cli.review import sides
 from hedgerow.values import as_objects
 
 _CHANGES = {"added": "+", "removed": "-", "changed": "~"}
 _VALUE_CHARACTERS = 60
+_MOST_TALLIED = 1_000_000
+"""A review of more changes is not counted by column, which reads them all."""
 
 
 @click.command()
 @click.argument("old")
 @click.argument("new")
+@click.option(
+    "--merge", "is_merge", is_flag=True, help="Show what merging the first ref into the second would do."
+)
+@click.option("--prefer", type=click.Choice(["into", "source"]), help="With --merge, as for `merge`.")
 @click.option("-n", "--limit", type=click.IntRange(0), default=20, help="How many to list. Default: 20.")
 @store_option
 @json_option
-def diff(store: Store, old: str, new: str, limit: int, as_json: bool) -> None:
-    """Show the rows and keys that differ from OLD to NEW. With --json, all of them, one object a line."""
+def diff(
+    store: Store,
+    old: str,
+    new: str,
+    is_merge: bool,
+    prefer: Literal["into", "source"] | None,
+    limit: int,
+    as_json: bool,
+) -> None:
+    """Show the rows and keys that differ from OLD to NEW. With --json, all of them, one object a line.
+
+    `diff --merge SOURCE TARGET` shows what merging would change, and then its conflicts. It only reads.
+    """
+    if is_merge:
+        return _echo_review(store.review(old, new, prefer), limit, as_json)
+    if prefer:
+        raise click.UsageError("--prefer goes with --merge.")
     before, after = store.snapshot(old), store.snapshot(new)
     totals: dict[str, Counter[str]] = {}
     for batch in store.diff(before.id, after.id):
@@ -36,15 +68,50 @@ def diff(store: Store, old: str, new: str, limit: int, as_json: bool) -> None:
         for cell in batch[:limit].to_pylist():
             click.echo(_line(cell, before, after))
         limit = max(0, limit - len(batch))
-        for column, change, count in _counts(batch):
-            totals.setdefault(column, Counter())[change] += count
+        _tally(totals, batch)
     if totals:
-        rows = [
-            (exact(name) or "(rows)", *(f"{totals[name][c]:,}" for c in _CHANGES)) for name in sorted(totals)
-        ]
-        echo_table(["", *map(str.upper, _CHANGES)], rows)
+        _echo_totals(totals)
     elif not as_json:
         click.echo("No row or value differs.")
+
+
+def _echo_review(review: Review, limit: int, as_json: bool) -> None:
+    if as_json:
+        for change in review.changes():
+            echo_json(change)
+    else:
+        _echo_sample(review, limit)
+    if review.conflict:
+        raise review.conflict
+
+
+def _echo_sample(review: Review, limit: int) -> None:
+    sample = review.sample(limit)
+    for change in review.changes(sample):
+        cells = (f"{exact(name)}  {' -> '.join(it)}" for name, it in sides(change, _VALUE_CHARACTERS).items())
+        click.echo("  ".join([f"{_CHANGES[change.change]} {exact(change.id)}", *cells]))
+    is_large = review.added + review.removed > _MOST_TALLIED
+    totals: dict[str, Counter[str]] = {}
+    for batch in () if is_large else review.diff():
+        _tally(totals, batch)
+    if is_large or sum(each.total() for each in totals.values()) > len(sample):
+        click.echo(f"That is a sample of {len(sample):,}. --json lists every change.")
+    if totals:
+        _echo_totals(totals)
+    if totals or is_large or review.suppressed:
+        click.echo(f"The merge would count {describe_counts(review)}.")
+    elif not review.conflict:
+        click.echo("No row or value would change.")
+
+
+def _tally(totals: dict[str, Counter[str]], batch: pa.RecordBatch) -> None:
+    for column, change, count in _counts(batch):
+        totals.setdefault(column, Counter())[change] += count
+
+
+def _echo_totals(totals: dict[str, Counter[str]]) -> None:
+    rows = [(exact(name) or "(rows)", *(f"{totals[name][c]:,}" for c in _CHANGES)) for name in sorted(totals)]
+    echo_table(["", *map(str.upper, _CHANGES)], rows)
 
 
 @click.command()
@@ -58,18 +125,23 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
         if as_json:
             echo_json(origin)
             continue
-        what = exact(_column(origin.producer, origin.key)) or "row"
-        if origin.is_removal:
-            what += " detached" if origin.producer else " removed"
-        elif origin.producer:
-            what += f" = {describe(origin.value, _VALUE_CHARACTERS)}"
-        state = "left with its row" if origin.state == "removed" else origin.state
-        click.echo(f"{what}  ({state}{', stale' * origin.is_stale})")
+        what, state = what_and_state(origin)
+        click.echo(f"{what}  ({state})")
         click.echo(f"  written by {_signature(origin.commit)}")
         if origin.commit.message:
             click.echo(f"             {safe(origin.commit.message)}")
         if origin.merged_by:
             click.echo(f"  merged by  {_signature(origin.merged_by)}")
+
+
+def what_and_state(origin: Origin) -> tuple[str, str]:
+    what = exact(_column(origin.producer, origin.key)) or "row"
+    if origin.is_removal:
+        what += " detached" if origin.producer else " removed"
+    elif origin.producer:
+        what += f" = {describe(origin.value, _VALUE_CHARACTERS)}"
+    state = "left with its row" if origin.state == "removed" else origin.state
+    return what, state + ", stale" * origin.is_stale
 
 
 def _column(producer: str | None, key: str | None) -> str:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -11,6 +12,7 @@ from hedgerow import NotFound, Store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, echo_table, exact, safe
 
+NODE_HEADINGS = "NODE", "ZONE", "STATE", "STORED", "FREE", "MEMORY", "MISSING", "INDEX", "QUEUED"
 _BRANCHES_SHOWN = 20
 
 
@@ -68,54 +70,55 @@ def _coverage(store: Store, ref: str) -> dict[str, Any]:
 
 
 def _echo_cluster(cluster: dict[str, Any]) -> None:
+    echo_table(NODE_HEADINGS, node_rows(cluster["nodes"]))
+    click.echo("\n".join(cluster_notes(cluster)) + "\n")
+
+
+def node_rows(nodes: list[dict[str, Any]]) -> list[tuple[str, ...]]:
+    return [
+        (
+            node["name"],
+            node["zone"],
+            _state(node) + f" ({node['membership']})" * (node["membership"] != "active"),
+            *(_size(node[figure]) for figure in ("stored_bytes", "disk_free_bytes", "rss_bytes")),
+            _count(node["missing_copies"]),
+            _count(node["index_position"]),
+            _count(None if node["queues"] is None else sum(node["queues"].values())),
+        )
+        for node in nodes
+    ]
+
+
+def cluster_notes(cluster: dict[str, Any]) -> Iterator[str]:
     nodes, spare = cluster["nodes"], cluster["spare_failures"]
-    echo_table(
-        ["NODE", "ZONE", "STATE", "STORED", "FREE", "MEMORY", "MISSING", "INDEX", "QUEUED"],
-        [
-            (
-                node["name"],
-                node["zone"],
-                _state(node) + f" ({node['membership']})" * (node["membership"] != "active"),
-                *(_size(node[figure]) for figure in ("stored_bytes", "disk_free_bytes", "rss_bytes")),
-                _count(node["missing_copies"]),
-                _count(node["index_position"]),
-                _count(None if node["queues"] is None else sum(node["queues"].values())),
-            )
-            for node in nodes
-        ],
-    )
     for node in nodes:
         if node["refs_leading"]:
             held = f"{node['refs_keys']:,} keys at revision {node['refs_revision']:,}"
-            click.echo(f"{node['name']} leads the refs: {held}.")
+            yield f"{node['name']} leads the refs: {held}."
             if node["refs_away"]:
-                click.echo(f"The others can restart without {', '.join(node['refs_away'])}.")
+                yield f"The others can restart without {', '.join(node['refs_away'])}."
     for node in nodes:
         if node["waiting_for"]:
-            click.echo(safe(f"{node['name']} is waiting for {node['waiting_for']}"))
+            yield safe(f"{node['name']} is waiting for {node['waiting_for']}")
         if node["cannot_reach"]:
-            click.echo(safe(f"{node['name']} cannot reach {', '.join(node['cannot_reach'])}."))
+            yield safe(f"{node['name']} cannot reach {', '.join(node['cannot_reach'])}.")
     if others := [node["name"] for node in nodes if node["same_file"] is False]:
-        click.echo(
-            f"Started with another bucket or endpoint than the node that answers: {', '.join(others)}."
-        )
+        yield f"Started with another bucket or endpoint than the node that answers: {', '.join(others)}."
     if ruined := max((node["beyond_repair"] or 0) - (node["only_in_history"] or 0) for node in nodes):
-        click.echo(f"Every copy of {ruined:,} or more objects is damaged or gone: run `hedgerow check`.")
+        yield f"Every copy of {ruined:,} or more objects is damaged or gone: run `hedgerow check`."
     if past := max(node["only_in_history"] or 0 for node in nodes):
-        click.echo(
-            f"{past:,} or more objects are gone. At the last `check`, only earlier commits needed them."
-        )
+        yield f"{past:,} or more objects are gone. At the last `check`, only earlier commits needed them."
     if cluster.get("kept"):
-        click.echo(safe(f"Note: {cluster['kept']}."))
+        yield safe(f"Note: {cluster['kept']}.")
     if cluster.get("move"):
-        click.echo(safe(cluster["move"]))
-    click.echo(f"When all are up: {cluster['survives']}")
+        yield safe(cluster["move"])
+    yield f"When all are up: {cluster['survives']}"
     if spare < 0 and all(_state(node) in ("up", "repairing") for node in nodes):
-        click.echo("Too many nodes are catching up: stop none until they are up.\n")
+        yield "Too many nodes are catching up: stop none until they are up."
     elif spare < 0:
-        click.echo("Too many nodes have failed: some or all requests wait until they are back.\n")
+        yield "Too many nodes have failed: some or all requests wait until they are back."
     else:
-        click.echo(f"The cluster can take {spare} more failure{'s' * (spare != 1)}.\n")
+        yield f"The cluster can take {spare} more failure{'s' * (spare != 1)}."
 
 
 def _state(node: dict[str, Any]) -> str:

@@ -14,7 +14,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.client.reading import display, failing, filters, scans, stale
+from hedgerow.client.reading import display, failing, filters, players, scans, stale
 from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.session import Session
@@ -183,7 +183,10 @@ class Snapshot:
     def _repr_html_(self) -> str:
         narrow = [each.name for each in islice(self.schema, display.MOST_COLUMNS) if are_narrow([each])]
         first = self.head(display.FIRST_ROWS, narrow)
-        return display.as_html(self.id, self.count(), self.schema, self.keys(), first)
+        clips = []
+        if "payload" in self._names and len(first):
+            clips = players.as_html(self._source, self.schema, self.head(len(first), ["id"]))
+        return display.as_html(self.id, self.count(), self.schema, self.keys(), first, clips)
 
     def __arrow_c_schema__(self) -> Any:
         return self.schema.__arrow_c_schema__()

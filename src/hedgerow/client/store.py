@@ -13,7 +13,7 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.api import limits
-from hedgerow.api.differences import Origin
+from hedgerow.api.differences import MergePolicy, Origin
 from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.api.request import Request
@@ -28,6 +28,7 @@ from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound, OpIdReused
 from hedgerow.filters import Where, parse
 from hedgerow.service import messages
+from hedgerow.service.changes import ReviewMerge
 from hedgerow.util.paths import absolute
 
 T = TypeVar("T")
@@ -184,13 +185,10 @@ class Store:
         dry_run: bool = False,
     ) -> Commit:
         """Merge, or raise `Conflict` and change nothing. A dry run gives the counts, in a commit with no id."""
-        if prefer not in (None, "into", "source"):
-            raise InvalidInput(f"prefer must be 'into' or 'source', not {prefer!r}")
+        policy = _policy(prefer)
         if _flag("dry_run", dry_run):
-            return self.session.call(messages.TryMerge(source, into, prefer or "merge"))
-        commit: Commit = self.session.operate(
-            messages.Merge(source, into, prefer or "merge", **signed(op_id, message))
-        )
+            return self.session.call(messages.TryMerge(source, into, policy))
+        commit: Commit = self.session.operate(messages.Merge(source, into, policy, **signed(op_id, message)))
         return commit
 
     def revert(self, commit: str, on: str, op_id: str | None = None, *, message: str | None = None) -> Commit:
@@ -253,7 +251,13 @@ class Store:
 
     def diff(self, old: str, new: str) -> pa.RecordBatchReader:
         """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""
-        return changes.diff(self.session, self.snapshot(old).id, self.snapshot(new).id)
+        return changes.Comparison(self.session, self.snapshot(old).id, self.snapshot(new).id).diff()
+
+    def review(
+        self, source: str, into: str, prefer: Literal["into", "source"] | None = None
+    ) -> changes.Review:
+        """What `merge` would change now, and its conflicts. It only reads."""
+        return changes.Review(self.session, self.session.call(ReviewMerge(source, into, _policy(prefer))))
 
     def history(self, ref: str, id: str) -> list[Origin]:
         """The writes that gave a sample its row and each of its values, superseded ones too."""
@@ -436,6 +440,12 @@ class Branch:
             raise InvalidInput(f"a write may have {limits.MAX_WRITE_BYTES:,} bytes, not {table.nbytes:,}")
         commit: Commit = self.store.session.operate(request, table)
         return commit
+
+
+def _policy(prefer: Literal["into", "source"] | None) -> MergePolicy:
+    if prefer not in (None, "into", "source"):
+        raise InvalidInput(f"prefer must be 'into' or 'source', not {prefer!r}")
+    return prefer or "merge"
 
 
 def _flag(name: str, value: object) -> bool:

@@ -100,6 +100,19 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
         return _wav(samples[:, channels], shape.rate)
 
 
+def as_wav(data: bytes) -> bytes:
+    """All of a clip, with 16 bits a sample, which every browser plays."""
+    file, known = opened(data)
+    with nullcontext() if file is None else file:
+        shape = known or shape_of(data)
+        try:
+            if known:
+                return _wav(_read_samples(file, shape.frames, is_rounded=True), shape.rate)
+            return _wav(_decoded(data, file, shape, False, 0, shape.frames), shape.rate)
+        except RuntimeError as error:
+            raise BadRow(f"its audio is damaged ({error})") from None
+
+
 def _is_surround(source: str | bytes, file: Any) -> bool:
     """Opus has the order of Vorbis only in its family 1 (RFC 7845, 5.1.1). Its other channels stand for no speakers."""
     if file.channels not in _WAV_ORDER or file.subtype not in ("VORBIS", "OPUS"):

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import cached_property
-from typing import Protocol
+from typing import ClassVar, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -126,13 +126,15 @@ class Engine:
     declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))
     """The producers, keys and inputs that are known to be in a `Derived` record."""
     searches: Cache[object] = field(default_factory=lambda: Cache(_SEARCH_BYTES))
-    """For stale values, between their pages."""
+    """For stale values and reviews, between their pages."""
     pinned: Cache[bool] = field(default_factory=lambda: Cache(_PINS_REMEMBERED))
     """Commits that a pin is known to name, and which are therefore never collected."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
     verify_refs: Callable[[], Awaitable[None]] = _nothing
     """`Verifiable.verify`. Whatever takes an absent key for garbage, or vouches for the store, calls it first."""
+    is_scratch: ClassVar[bool] = False
+    """Whether nothing that it does reaches the store. See `scratch`."""
 
     @classmethod
     async def open(

@@ -17,13 +17,13 @@ def stores(tmp_path):
 @pytest.fixture
 def diffed(monkeypatch):
     """How many cells each diff had."""
-    sizes, diff = [], changes.diff
+    sizes, diff = [], changes.Comparison.diff
 
     def counted(*args, **more):
         sizes.append(len(found := diff(*args, **more).read_all()))
         return found.to_reader()
 
-    monkeypatch.setattr(changes, "diff", counted)
+    monkeypatch.setattr(changes.Comparison, "diff", counted)
     return sizes
 
 

@@ -165,7 +165,7 @@ def test_a_snapshot_has_a_length_and_a_display(store, n, moved):
     assert empty and len(empty) == 0 and "0 rows" in empty._repr_html_()
     far = pa.array([2**60], pa.timestamp("s"))
     branch.import_rows(
-        {"id": ["<script>\u202e" + "x" * 900], "payload": [bytes(9999)], "<b>": [{"<i>": 1}], "t": far}
+        {"id": ["<script>\u202e" + "x" * 900], "payload": [bytes(2 << 20)], "<b>": [{"<i>": 1}], "t": far}
     )
     snapshot = store.snapshot(n.main)
     shown = snapshot._repr_html_()

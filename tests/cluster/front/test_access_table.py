@@ -309,6 +309,8 @@ READS = [
     messages.Check("access"),
     changes.ListParts("x", "x", 0),
     changes.Compare("x", "x", []),
+    changes.GetChanged("x", "x", None),
+    changes.ReviewMerge("x", "x", "merge"),
     changes.GetHistory("x", "a"),
     protocol.ListRuns(),
     protocol.GetScope("nothing", "p", ("k",)),

@@ -1,5 +1,6 @@
 """A snapshot in a notebook. All that is stored is escaped."""
 
+from collections.abc import Sequence
 from html import escape
 
 import pyarrow as pa
@@ -9,16 +10,20 @@ FIRST_ROWS = 3
 _MOST_CHARACTERS = 60
 
 
-def as_html(commit: str, rows: int, schema: pa.Schema, keys: dict[str, int], first: pa.Table) -> str:
-    """A line for each column. `first` has the first rows of those that are cheap to read."""
+def as_html(
+    commit: str, rows: int, schema: pa.Schema, keys: dict[str, int], first: pa.Table, clips: list[str]
+) -> str:
+    """A line for each column. `first` has the first rows of those that are cheap to read, and `clips` is HTML."""
 
-    def line(tag: str, *cells: object) -> str:
-        return (
-            "<tr>" + "".join(f'<{tag} style="text-align: left">{_shown(c)}</{tag}>' for c in cells) + "</tr>"
-        )
+    def line(tag: str, *cells: object, markup: Sequence[str] = ()) -> str:
+        shown = [*map(_shown, cells), *markup]
+        return "<tr>" + "".join(f'<{tag} style="text-align: left">{each}</{tag}>' for each in shown) + "</tr>"
 
     lines = [line("th", "column", "type", "coverage", *(f"row {at}" for at in range(len(first))))]
     for field in list(schema)[:MOST_COLUMNS]:
+        if field.name == "payload":
+            lines.append(line("td", field.name, field.type, "", markup=clips))
+            continue
         values = first[field.name] if field.name in first.column_names else ["…"] * len(first)
         coverage = f"{keys[field.name]:,} of {rows:,}" if field.name in keys else ""
         lines.append(line("td", field.name, field.type, coverage, *map(_text, values)))

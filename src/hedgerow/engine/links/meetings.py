@@ -40,7 +40,7 @@ async def keep_bytes(
 ) -> None:
     """The sides have met at the indexes `among`. A write also gives its `table`, of which some rows were `taken`."""
     engine, ours = attempt.engine, sides[0].found
-    if not len(met := among[(ours.rows | ours.revisions)[among] != 0]):
+    if engine.is_scratch or not len(met := among[(ours.rows | ours.revisions)[among] != 0]):
         return
     at, rows = await _rows_of(engine, claims, sides if table is None else sides[:1], met)
     stored = await _links_at(engine, rows)

@@ -138,9 +138,13 @@ class Merge:
     async def trial(self, attempt: Attempt) -> tuple[Pointer, Counts]:
         """The source's commit, and the counts that the merge would have now."""
         source_id = await attempt.resolve(self._source)
+        return source_id, (await self.finished(attempt, source_id))[1].counts
+
+    async def finished(self, attempt: Attempt, source_id: Pointer) -> tuple[Draft, Plan]:
+        """The merge, planned in full and not proposed."""
         await lookup.refuse_lost(attempt.engine, source_id, attempt.branch(self._into)[0].head)
-        plan = await (await self._plan(attempt, source_id)).finish(self._action, source_id)
-        return source_id, plan.counts
+        draft = await self._plan(attempt, source_id)
+        return draft, await draft.finish(self._action, source_id)
 
     def _read_ahead(self, attempt: Attempt, write_id: Pointer, write: StoredCommit) -> None:
         """Not in a folder, whose reads are no trips."""
@@ -166,7 +170,7 @@ class Merge:
         source, _ = await map_eagerly(engine.commits.version, [source_id, ref.head], 2)
         draft = await Draft.begin(attempt, self._into, fence)
         draft.source_id = source_id
-        draft.order.kind = None if self._policy == "merge" else "removal"
+        draft.order.kind = None if self._policy == "merge" or engine.is_scratch else "removal"
         ours = union.Side(await engine.commits.get(ref.head), draft.target.notes)
         theirs = union.Side(await engine.commits.get(source_id), source.notes)
         draft.notes = await union.merged(ours, theirs)

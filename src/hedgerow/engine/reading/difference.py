@@ -4,20 +4,25 @@ Whatever stands at an address that both hold is equal, so every difference has a
 The exception is a row that was removed or replaced, whose keys come and go with it. Those are compared with the row.
 """
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
+from hedgerow import values
+from hedgerow.api.column_names import is_key_column
 from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data import comparing
+from hedgerow.engine.data import comparing, layouts
 from hedgerow.engine.data.rowset import ranges
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.reading import reads
 from hedgerow.errors import InvalidInput
+from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
+from hedgerow.format.payloads import APART
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.util.pace import pace
@@ -28,15 +33,46 @@ _BYTES_A_CELL = 4096
 _SEGMENTS_A_PAGE = 2048
 
 
-async def parts(engine: Engine, old: Version, new: Version, after: int) -> list[Part]:
-    """The next parts to compare, from the segments numbered above `after`."""
+async def parts(
+    engine: Engine, old: Version, new: Version, after: int, aliases: Mapping[int, int] = {}
+) -> list[Part]:
+    """The next parts to compare, from the segments numbered above `after`. The last few may go by higher numbers."""
     differing = distinct(np.concatenate([(await old.beyond(new)).live(), (await new.beyond(old)).live()]))
-    numbers = differing[differing > after][:_SEGMENTS_A_PAGE].tolist()
+    names, aliased = differing.copy(), np.isin(differing, list(aliases))
+    names[aliased] = [aliases[number] for number in differing[aliased].tolist()]
+    order = np.argsort(names, kind="stable")
+    page = order[names[order] > after][:_SEGMENTS_A_PAGE]
+    segments = await engine.segments.entries(numbers := differing[page].tolist())
     return [
-        Part(number, first, _weight(segment, first))
-        for number, segment in sorted((await engine.segments.entries(numbers)).items())
+        Part(name, first, _weight(segment, first))
+        for name, segment in zip(names[page].tolist(), map(segments.__getitem__, numbers), strict=True)
         for first in ([0] if segment.claims_ids else range(0, len(segment.keys), _KEYS_A_PART))
     ]
+
+
+async def shown(
+    engine: Engine, version: Version, ids: pa.ChunkedArray, columns: list[str] | None
+) -> pa.Table:
+    """`reads.get`, by default of the rows' columns. A payload is not read, but given by its size and hash."""
+    if columns is None:
+        columns = [name for name in version.schema().names if not is_key_column(name)]
+    if "payload" not in columns:
+        return await reads.get(engine, version, ids, columns)
+    table = await reads.get(engine, version, ids, ["id", *(n for n in columns if n not in ("id", "payload"))])
+    if not len(table):
+        return table
+    rows = await reads.locate(engine, version, values.canonical(table["id"]))
+    found: list[dict[str, object] | None] = [None] * len(rows)
+    async for group, stored in layouts.read(engine.segments, rows, ["id", "payload"]):
+        inline, apart = (
+            stored.get(name, pa.nulls(len(group))).cast(pa.binary()) for name in ("payload", APART)
+        )
+        sizes = np.diff(payloads.offsets(inline)) + payloads.sizes(apart)
+        for at, size, name in zip(group, sizes, payloads.name(stored).stand_ins.to_pylist(), strict=True):
+            found[at] = name and {"size": size, "hash": name.hex()}
+    return table.append_column(
+        "payload", pa.array(found, pa.struct({"size": pa.int64(), "hash": pa.string()}))
+    )
 
 
 async def compare(engine: Engine, old: Version, new: Version, wanted: Sequence[Part]) -> pa.Table:

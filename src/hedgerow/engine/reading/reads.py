@@ -124,7 +124,7 @@ async def get(
     """The rows of these ids: all of them, or as many of the first as make a large answer."""
     schema = select(version, columns)
     checked = checked_ids(values.canonical(ids))
-    addresses, back = _sorted(await _locate(engine, version, checked))
+    addresses, back = _sorted(await locate(engine, version, checked))
     stored = schema if "id" in columns else schema.append(pa.field("id", pa.string()))
     count, found = await _answer(engine, version, addresses, back, stored, False, _ANSWER_BYTES, as_places)
     if not found["id"].equals(checked.slice(0, count)):
@@ -170,7 +170,7 @@ async def missing_among(
     engine: Engine, version: Version, producer: str, key: str, ids: pa.ChunkedArray
 ) -> pa.Table:
     checked = checked_ids(values.canonical(ids))
-    addresses, back = np.unique(await _locate(engine, version, checked), return_inverse=True)
+    addresses, back = np.unique(await locate(engine, version, checked), return_inverse=True)
     stored = (await lookup.find_values(engine, version, producer, [key], addresses))[key]
     return pa.table({"id": checked.filter(stored[back] == 0)})
 
@@ -312,7 +312,7 @@ async def _have_parts(engine: Engine, addresses: I64) -> bool:
     return all(each.has_apart and not each.has_links for each in segments.values())
 
 
-async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
+async def locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
     claims = await offload(ids.nbytes * 4, claim_ids, engine.store.secret, ids)
     return await lookup.require_rows(engine, version, ids, claims)
 
