@@ -27,6 +27,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [superseded-names](superseded-names.md) | What was superseded stays superseded. | In part: an equal write no longer gains a name. |
 | [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | In part: a replacement is named by its content and what it supersedes. |
 | [undo](undo.md) | A removal keeps out what it removed, by content. | In part: its exceptions ended with cells that only grow. |
+| [lineage](lineage.md) | A commit shares a growing set of its sources, functions and filters with its parent. | Stands |
 | [subsets](subsets.md) | A subset has seen only what it holds. | In part: it now keeps removals too. |
 | [subsets-keep-removals](subsets-keep-removals.md) | A subset keeps removals, a revert needs its whole commit, and a detach takes what the branch has. | Stands |
 | [a-withdrawal-is-a-marked-removal](a-withdrawal-is-a-marked-removal.md) | A withdrawn id stays out of imports, merges and reverts. | Stands |

@@ -75,6 +75,19 @@ def test_an_old_job_runs(shared_cluster, tmp_path, n, job):
     subprocess.run(**old_job(job, tmp_path, shared_cluster, n.main), check=True)
 
 
+def test_an_old_clients_lineage_has_what_its_requests_say(shared_cluster, tmp_path, n):
+    subprocess.run(**old_job("enrich", tmp_path, shared_cluster, n.main), check=True)
+    assert hedgerow.connect(shared_cluster["url"], shared_cluster["token"]).snapshot(n.main).lineage() == {
+        "imports": [],
+        "producers": {
+            "pitch": {"keys": ["f0"], "inputs": [], "function": None, "messages": []},
+            "sums": {"keys": ["twice"], "inputs": ["n"], "function": None, "messages": []},
+        },
+        "filters": [],
+        "is_complete": False,
+    }
+
+
 def test_an_old_job_goes_on_through_the_upgrade_of_its_cluster(tmp_path):
     def await_cycles(count):
         assert all(job.stdout.readline() for _ in range(count))

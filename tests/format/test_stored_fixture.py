@@ -37,6 +37,13 @@ def test_a_pin_has_its_digest_and_contents(old, then, name):
         assert pin.count(key) == len(rows) - len(lacking)
 
 
+def test_the_lineage_of_earlier_formats_stays_incomplete(old):
+    old.create_branch("job", source="main").attach("later", {"id": ["a"], "k": [1]})
+    old.merge("job", into="main")
+    made = old.snapshot("main").lineage()
+    assert (made["is_complete"], list(made["producers"])) == (False, ["later"])
+
+
 def test_the_refs_and_the_log_are_as_they_were(old, then):
     branches, pins = (["edit"], SEQUEL_PINS) if "sequel" in then else ([], {})
     assert (old.branches(), old.pins()) == ([*branches, "main", "right"], sorted(PINS | pins))

@@ -41,6 +41,7 @@ def test_every_operation_has_stored_names_for_all_its_fields():
     for kind, (_, fields) in STORED_NAMES.items():
         how_sent = {"upload", "promises", "sent_after", "former_digests"} if kind is ImportKeyed else set()
         unhashed = {"op_id", "author", "is_failover", "ticket", "message", *how_sent}
+        unhashed |= {"where_text", "sources", "function"}  # Only the lineage has them.
         assert set(fields) == set(kind.__struct_fields__) - unhashed
 
 

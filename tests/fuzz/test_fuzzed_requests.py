@@ -83,6 +83,7 @@ def reads(node):
         (questions.TraceRemoved(head), ids),
         (questions.FindRecordings(head), pa.table({"hash": [1, 2]})),
         (questions.SubsetSources(head), None),
+        (questions.GetLineage(head, [0]), None),
         (questions.NamePayloads(head), ids),
         (questions.PastRows(head, ["text"]), ids),
         (questions.FindLeftOver(head, [0]), None),

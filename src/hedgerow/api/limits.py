@@ -12,6 +12,8 @@ MAX_COLUMNS = 4096
 MAX_NAME_BYTES = 512
 MAX_COLUMN_NAME_BYTES = 200
 MAX_MESSAGE_BYTES = 4096
+MAX_FACT_CHARACTERS = 4096
+"""Of a source, a function's name or a filter in a lineage."""
 
 ABSORBED = "/absorbed/"
 """The hidden branch that holds the bytes of absorbed links. No request may name it."""

@@ -66,7 +66,7 @@ async def _run(cycle: Cycle, table: pa.Table, caller: Caller) -> None:
     cycle.branch = Branch(cycle.store, name)
     record["branch"] = (branched := now()) - began
 
-    write: Operation = ImportRows(name, **(signature := signed(f"{name}/write")))
+    write: Operation = ImportRows(name, sources=(None,), **(signature := signed(f"{name}/write")))
     if plan.kind[cycle.job] != Kind.IMPORT.value:
         write = Attach(name, plan.producer(cycle.job).name, "attach", **signature)
     written = await caller.call(write, table)

@@ -32,7 +32,7 @@ from hedgerow import (
     Unavailable,
 )
 from hedgerow.api.column_names import key_column
-from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.options import json_option, message_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.client.enrich import worker
 from hedgerow.client.enrich.order import Life, Order
@@ -72,6 +72,7 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
 @click.option(
     "--overlap/--no-overlap", default=True, show_default=True, help="Commit a batch while fn has the next."
 )
+@message_option
 @store_option
 @json_option
 def enrich(
@@ -87,6 +88,7 @@ def enrich(
     batch_size: int,
     batch_mb: int,
     overlap: bool,
+    message: str,
     as_json: bool,
 ) -> None:
     """Compute the keys that are missing or stale on TRUNK. Run it on as many machines as you like, and again.
@@ -118,6 +120,7 @@ def enrich(
         batch_size=batch_size,
         batch_bytes=batch_mb << 20,
         overlap=overlap,
+        message=message,
         types=dict(each.rpartition("=")[::2] for each in types),
     )
     rows, before = store.snapshot(trunk).count(), covered()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from datetime import datetime
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import click
 
@@ -92,16 +92,18 @@ def log(
 @click.command()
 @click.argument("ref")
 @click.option("--digest", is_flag=True, help="Add the hash of its contents, which reads all of them.")
+@click.option("--lineage", is_flag=True, help="Add how it was made: its imports, producers and filters.")
 @_time_option("--at", "As it was then")
 @store_option
 @json_option
-def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: bool) -> None:
+def show(store: Store, ref: str, digest: bool, lineage: bool, at: datetime | None, as_json: bool) -> None:
     """Describe REF: its commit, rows, columns and keys."""
     snapshot = store.snapshot(ref, at)
     commit = next(iter(store.log(snapshot.id, limit=1)), None)
     rows, keys, stale = snapshot.count(), snapshot.keys(), snapshot.stale_counts()
     columns = {field.name: str(field.type) for field in snapshot.schema}
-    extra = {"digest": snapshot.digest()} if digest else {}
+    extra: dict[str, Any] = {"digest": snapshot.digest()} if digest else {}
+    extra |= {"lineage": snapshot.lineage()} if lineage else {}
     if as_json:
         described = {"id": snapshot.id, "commit": commit, "rows": rows, "columns": columns, "keys": keys}
         echo_json(described | {"stale": stale} | extra)
@@ -116,6 +118,29 @@ def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: boo
         coverage[name] += f", {count:,} stale"
     lines = [(exact(name), coverage.get(name, ""), kind) for name, kind in columns.items()]
     echo_table(["COLUMN", "COVERAGE", "TYPE"], lines)
+    if lineage:
+        _echo_lineage(extra["lineage"])
+
+
+def _echo_lineage(lineage: dict[str, Any]) -> None:
+    click.echo("\nlineage")
+    for source in (each["source"] for each in lineage["imports"]):
+        click.echo(f"  import    {'(rows from a program)' if source is None else describe(source)}")
+    for name, producer in lineage["producers"].items():
+        click.echo(f"  producer  {exact(name)}")
+        for field in ("keys", "inputs"):
+            if producer[field]:
+                click.echo(f"    {field:8}  {', '.join(map(exact, producer[field]))}")
+        if producer["function"]:
+            click.echo(f"    function  {safe(producer['function'])}")
+        for message in producer["messages"]:
+            click.echo(f"    message   {describe(message)}")
+    for text in lineage["filters"]:
+        click.echo(f"  filter    {safe(text)}")
+    if not lineage["is_complete"]:
+        click.echo(
+            "  It is incomplete: some of the work, as by an earlier release or a copy, was not recorded."
+        )
 
 
 @click.command()

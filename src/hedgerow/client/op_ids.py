@@ -3,8 +3,12 @@
 import getpass
 import os
 import socket
+from contextlib import suppress
 from functools import cache
 from typing import Any
+
+from hedgerow.api.limits import MAX_MESSAGE_BYTES
+from hedgerow.errors import InvalidInput
 
 
 class Drawn(str):
@@ -18,6 +22,15 @@ def signed(op_id: str | None, message: str | None = None) -> dict[str, Any]:
         "author": _author(),
         "message": message or "",
     }
+
+
+def check_message(message: object) -> None:
+    """For a caller that would do much work before a store could refuse it."""
+    room = MAX_MESSAGE_BYTES - len(_author().encode(errors="replace"))
+    with suppress(UnicodeEncodeError):
+        if message is None or (isinstance(message, str) and len(message.encode()) <= room):
+            return
+    raise InvalidInput(f"the message must be text of at most {room:,} bytes, not {message!r:.80}")
 
 
 @cache

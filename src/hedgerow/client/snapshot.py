@@ -14,6 +14,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.client import lineage
 from hedgerow.client.reading import display, failing, filters, players, scans, stale
 from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
 from hedgerow.client.reading.streams import Source
@@ -172,6 +173,10 @@ class Snapshot:
     def stale_counts(self) -> dict[str, int]:
         """How many stale values there are of each "producer/key" that has any."""
         return stale.counts(self.session, self.id, self.keys())
+
+    def lineage(self) -> dict[str, Any]:
+        """How it was made, undone work included: its `imports`, `producers` and `filters`, and `is_complete`."""
+        return lineage.read(self.session, self.id)
 
     def __len__(self) -> int:
         return self.count()

@@ -17,7 +17,7 @@ from hedgerow.api.differences import MergePolicy, Origin
 from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.api.request import Request
-from hedgerow.client import keyring
+from hedgerow.client import keyring, lineage
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading import changes
 from hedgerow.client.reading import history as logs
@@ -208,7 +208,10 @@ class Store:
         """Give a commit a name that never moves and is never reused, or with `where`, the rows of it that pass."""
         limits.check_name("the source", source)
         encoded = b"" if where is None else parse(where).encode()
-        request = messages.CreateRef("pin", name, source, where=encoded, **signed(op_id, message))
+        text = "" if where is None else lineage.filter_text(where)
+        request = messages.CreateRef(
+            "pin", name, source, where=encoded, where_text=text, **signed(op_id, message)
+        )
         try:
             return Snapshot(self.session, self.session.operate(request).head)
         except OpIdReused:
@@ -325,6 +328,7 @@ class Store:
         batch_bytes: int = 64 << 20,
         types: Mapping[str, pa.DataType | str] | None = None,
         overlap: bool = True,
+        message: str | None = None,
     ) -> EnrichmentReport:
         """Compute missing keys with `fn`, which takes a table of `columns` and returns one of `id` and the keys.
 
@@ -332,11 +336,14 @@ class Store:
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         With `overlap`, a batch is committed while `fn` works on the next, so a death repeats two batches, not one.
+        `message`, such as a model's revision, is kept in each commit and in the lineage.
         """
         from hedgerow.client.enrich.order import Order
         from hedgerow.client.enrich.worker import enrich
 
-        order = Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes, types, overlap)
+        order = Order(
+            trunk, producer, keys, fn, columns, where, batch_size, batch_bytes, types, overlap, message
+        )
         return enrich(self.session, order)
 
     def enrichments(self) -> list[RunInfo]:
@@ -398,7 +405,10 @@ class Branch:
         """
         replace, restore = _flag("replace", replace), _flag("restore", restore)
         return self._write(
-            messages.ImportRows(self.name, replace, restore=restore, **signed(op_id, message)), data
+            messages.ImportRows(
+                self.name, replace, restore=restore, sources=(None,), **signed(op_id, message)
+            ),
+            data,
         )
 
     def attach(

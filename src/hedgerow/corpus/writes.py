@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
 from hedgerow.api.column_names import IMPORTER, OMITTED
+from hedgerow.client import lineage
 from hedgerow.client.admin import links
 from hedgerow.client.links.buckets import SCHEME
 from hedgerow.client.links.fetching import READS_AT_ONCE
@@ -70,6 +71,7 @@ class _How(NamedTuple):
     replace: bool
     restore: bool
     message: str
+    sources: tuple[str, ...]
     jobs: int
     in_order: bool
     linker: Linker | None
@@ -118,7 +120,18 @@ def import_corpus(
         try:
             corpus = _corpus(held, [urls.get(each, each) for each in paths], settings, replace or restore)
             tally = Tally(corpus.settle(), on_problem, on_progress, mirror.shown)
-            how = _How(settings, replace or restore, restore, message, jobs, in_order, linker, mirror.is_used)
+            sources = tuple(map(lineage.source_text, paths))
+            how = _How(
+                settings,
+                replace or restore,
+                restore,
+                message,
+                sources,
+                jobs,
+                in_order,
+                linker,
+                mirror.is_used,
+            )
             _import(store, into, held, corpus, tally, how)
         except (InvalidInput, NotFound, SourceChanged) as error:
             error.args = (mirror.shown(str(error)),)
@@ -131,7 +144,7 @@ def import_corpus(
 
 
 def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, how: _How) -> None:
-    settings, replace, restore, message, jobs, in_order, linker, _ = how
+    settings, replace, restore, _, _, jobs, in_order, linker, _ = how
     report = tally.report
     corpus.known.match(corpus.repeats.ids, corpus)
     if replace:
@@ -158,7 +171,7 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
         batch = list(map(with_links, batch))
         for table in _with_omissions(batch) if replace else [_concat(batch)]:
             table = with_keys(table, settings, is_placed, replace)
-            made, left, mended, _ = _write_rows(branch, table, replace, restore, message)
+            made, left, mended, _ = _write_rows(branch, table, how)
             commits, refused, stored = commits + made, refused | left, stored | mended
             unmeasured += (sample for sample in of_unknown_length(table) if sample not in left)
             is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
@@ -365,7 +378,7 @@ def _count_clips(report: Report, batch: list[Chunk], refused: set[str], stored: 
                 report.stored += origin is None or sample in stored
 
 
-def _write_rows(branch: Branch, table: pa.Table, replace: bool, restore: bool, message: str) -> _Written:
+def _write_rows(branch: Branch, table: pa.Table, how: _How) -> _Written:
     """Writes all that the branch will take."""
     commits, refused, stored, todo = [], set[str](), set[str](), [list(range(len(table)))]
     while todo:
@@ -373,7 +386,12 @@ def _write_rows(branch: Branch, table: pa.Table, replace: bool, restore: bool, m
         part = table if len(rows) == len(table) else table.take(rows)
         try:
             request = ImportRows(
-                branch.name, replace, restore=restore, is_measured=True, **signed(None, message)
+                branch.name,
+                how.replace,
+                restore=how.restore,
+                is_measured=True,
+                sources=how.sources,
+                **signed(None, how.message),
             )
             commits.append(branch.store.session.operate(request, part))
             stored |= links.mend(branch.store.session, request, commits[-1], part)

@@ -5,19 +5,22 @@ Nodes come from the caller's `Nodes`; nothing here does I/O.
 
 from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass
-from typing import Generic, TypeAlias, TypeVar
+from typing import Generic, Protocol, TypeAlias, TypeVar
 
 from blake3 import blake3
 
 from hedgerow.format.notes import Kind, Notes
-from hedgerow.format.pack import Node, NoteNode, Subtree, pointer
-from hedgerow.format.tree import Nodes
+from hedgerow.format.pack import Node, NoteNode, Pointer, Subtree, pointer
 
 T = TypeVar("T")
 Test: TypeAlias = Callable[[Subtree], bool]
 FANOUT = 16
 LEAF_NOTES = 16
 _EMPTY = NoteNode()
+
+
+class Nodes(Protocol):
+    async def note_node(self, pointer: Pointer) -> NoteNode: ...
 
 
 @dataclass(frozen=True)

@@ -61,6 +61,8 @@ class Notes(msgspec.Struct, array_like=True):
 
     By `SCREENED_SINCE`, the depth from which this and `reach` have been kept for every revert that came.
     """
+    facts: dict[str, int] = {}
+    """0 by each fact. Only the leaves of a commit's `Lineage` have these."""
 
     def __len__(self) -> int:
         return sum(map(len, msgspec.structs.astuple(self)))
@@ -89,6 +91,7 @@ MISSED: Kind[int] = Kind("missed")
 TAKEN_BACK: Kind[int] = Kind("taken_back")
 REACH: Kind[int] = Kind("reach")
 WITNESSES: Kind[int] = Kind("witnesses")
+FACTS: Kind[int] = Kind("facts")
 KINDS: list[Kind[Any]] = [Kind(name) for name in Notes.__struct_fields__]
 
 

@@ -109,6 +109,15 @@ class SetBack(msgspec.Struct, frozen=True, array_like=True):
     last_stamp: datetime
 
 
+class Lineage(msgspec.Struct, frozen=True, array_like=True):
+    """The `format.facts` of a commit and of all its ancestors: a short tail, and a tree of the others."""
+
+    tail: tuple[str, ...] = ()
+    root: Subtree | None = None
+    added: int = 0
+    """How many of them its first parent lacks. They end the tail, unless that went into the tree."""
+
+
 class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     parents: tuple[Pointer, ...]
     op_id: str
@@ -154,6 +163,8 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     """What its writer's clock read, if that was far behind its stamp."""
     set_back: SetBack | None = None
     """The latest such run along first parents."""
+    lineage: Lineage | None = None
+    """None in earlier formats, and in the first commit of an empty branch."""
 
 
 class _Lazy(Sequence[T]):
@@ -249,7 +260,9 @@ def decode(name: str, data: Bytes) -> Pack:
         )
         if (plan := commit.plan) and (text := plan.change.old_notes):
             plan.change = replace(plan.change, old_notes={}, notes=from_text(text))
-        return replace(commit, parents=parents, manifest=manifest, last_detach=last_detach)
+        if (lineage := commit.lineage) and (root := lineage.root) and len(root.node) <= NAME_LENGTH:
+            lineage = replace(lineage, root=root._replace(node=name + root.node))
+        return replace(commit, parents=parents, manifest=manifest, last_detach=last_detach, lineage=lineage)
 
     def whole_node(encoded: msgspec.Raw) -> Node:
         node = _NODE.decode(encoded)

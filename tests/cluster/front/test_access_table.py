@@ -294,6 +294,7 @@ READS = [
     questions.FindRecordings("x"),
     questions.TraceRemoved("x"),
     questions.SubsetSources("x"),
+    questions.GetLineage("x", []),
     questions.NamePayloads("x"),
     questions.PastRows("x", ["text"]),
     questions.FindLeftOver("x", [0]),

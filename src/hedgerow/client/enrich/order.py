@@ -10,6 +10,7 @@ import pyarrow as pa
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.client.enrich.key_types import named_type
+from hedgerow.client.op_ids import check_message
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput
@@ -42,6 +43,7 @@ class Order:
     batch_bytes: int
     types: Mapping[str, pa.DataType | str] | None
     overlap: bool = True
+    message: str | None = None
     progress: Callable[[int, int], object] = lambda computed, committed: None
     """It is told how many more samples there are of each kind."""
     on_commit: Callable[[str], object] = lambda op_id: None
@@ -65,6 +67,7 @@ class Order:
         _ = self.key_types
         if not callable(self.fn):
             raise InvalidInput(f"fn must be a function, not {self.fn!r:.80}")
+        check_message(self.message)
         if not isinstance(self.batch_size, int) or not 1 <= self.batch_size <= protocol.MAX_BATCH_ROWS:
             raise InvalidInput(
                 f"batch_size must be 1 to {protocol.MAX_BATCH_ROWS:,}, not {self.batch_size!r}"

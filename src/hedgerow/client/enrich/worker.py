@@ -25,6 +25,7 @@ from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.api.report import EnrichmentReport
+from hedgerow.client import lineage
 from hedgerow.client.enrich import key_types, suspects
 from hedgerow.client.enrich.compute import PROBES, Computed, Computer, copied
 from hedgerow.client.enrich.link import Link
@@ -400,8 +401,9 @@ class _Worker:
     def _fill(self, result: pa.Table, reading: _Reading) -> tuple[int, bool]:
         """How many samples got values, and whether none was dropped as outdated."""
         job, read = self._job, (reading.commit, reading.columns)
+        function, signature = lineage.function_name(self._order.fn), signed(None, self._order.message)
         request = messages.Attach(
-            job.trunk, job.producer, "fill", *read, job.line, reading.tested, **signed(None)
+            job.trunk, job.producer, "fill", *read, job.line, reading.tested, function, **signature
         )
         self._order.on_commit(request.op_id)
         # An op id that is given as plain text may have had an earlier try, which a refusal then bars.

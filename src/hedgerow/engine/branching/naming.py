@@ -34,6 +34,7 @@ async def create(
     source: str | None,
     exist_ok: bool,
     where: bytes | Claims = b"",
+    where_text: str = "",
 ) -> Outcome:
     existing, revision = attempt.ref(name)
     if existing and exist_ok and existing.kind == kind:
@@ -61,7 +62,7 @@ async def create(
         )
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
     elif where:
-        head = await subsets.make(attempt, source, where, line, now)
+        head = await subsets.make(attempt, source, where, where_text, line, now)
     else:
         head = await attempt.resolve(source)
     parent = None if source is None else attempt.ref(source)[0]

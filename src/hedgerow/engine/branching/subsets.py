@@ -17,12 +17,13 @@ from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.preparing import PACK_BYTES, store_nodes
+from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after, set_back_after
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import held_positions
-from hedgerow.format import masks, tree
+from hedgerow.format import facts, masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, claimed_addresses, grouped
 from hedgerow.format.notes import MERGED
 from hedgerow.format.pack import Node, Pointer, StoredCommit
@@ -37,7 +38,9 @@ _SEGMENTS_AT_ONCE = 16
 _SPANS_AT_ONCE = 8
 
 
-async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, now: datetime) -> Pointer:
+async def make(
+    attempt: Attempt, name: str, where: bytes | Claims, where_text: str, line: str, now: datetime
+) -> Pointer:
     """In place of a filter, the claims of some ids leave those out, be they shown or removed."""
     engine, intent = attempt.engine, attempt.intent
     parent_id = await attempt.resolve(name)
@@ -58,6 +61,7 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
     )
     stamp = max(now, parent.time + TICK)
     own_time = now if parent.time - now > CLOCKS_AGREE else None
+    fact = facts.encode(facts.Filter(parent.depth + 1, where_text)) if where_text else facts.GAP
     commit = StoredCommit(
         parents=(parent_id,),
         op_id=intent.op_id,
@@ -78,6 +82,7 @@ async def make(attempt: Attempt, name: str, where: bytes | Claims, line: str, no
         clock=clock_after(parent, own_time),
         own_time=own_time,
         set_back=set_back_after(parent, stamp, own_time),
+        lineage=await fact_sets.of_child(engine.commits, parent, [fact], nodes),
     )
     return (await engine.commits.write(epoch, [commit], nodes))[0]
 

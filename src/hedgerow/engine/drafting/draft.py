@@ -33,6 +33,7 @@ from hedgerow.engine.drafting.conflicts import Conflicts, type_conflict
 from hedgerow.engine.drafting.landing_order import MOST_DATES, LandingOrder, idle_claims
 from hedgerow.engine.drafting.preparing import prepare
 from hedgerow.engine.drafting.staging import Staged
+from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
@@ -547,8 +548,15 @@ async def proposal_of(
     intent = attempt.intent
     ref, revision = attempt.branch(branch)
     time = clock = await attempt.engine.now()
+    commits, facts = attempt.engine.commits, intent.facts
     if source:
-        time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
+        merged = await commits.get(source.commit)
+        time, facts = (
+            max(time, merged.time + TICK),
+            await fact_sets.brought(commits, merged, ref.line, ref.head),
+        )
+    elif len(facts) > 1:  # Each write of an import names all its paths, which would hold up the queue.
+        facts = await fact_sets.new_to(commits, ref.head, facts)
     return Proposal(
         name=branch,
         ref=ref,
@@ -577,6 +585,7 @@ async def proposal_of(
         # A plan that was not made on this branch rests on its premises alone.
         guesses={**guards, **await attempt.confirmation(None if attempt.may_plan_on(branch) else branch)},
         touches=touches,
+        facts=facts,
     )
 
 

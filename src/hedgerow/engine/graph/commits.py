@@ -22,6 +22,7 @@ _LEAF_POINTERS = 1024
 _READS_AT_ONCE = 8
 _VERSIONS = 256
 _VERSION_BYTES = 4096
+_FOUND_FACTS_BYTES = 1 << 20
 
 
 class NewPack(NamedTuple):
@@ -52,6 +53,8 @@ class Commits:
         """By a tree's root and a leaf's index. It is empty where there is no leaf."""
         self._versions: Cache[Version] = Cache(min(_VERSIONS, cache_bytes // 16 // _VERSION_BYTES))
         self._masks: Cache[I64] = Cache(cache_bytes // 8)
+        self.found_facts: Cache[bool] = Cache(_FOUND_FACTS_BYTES)
+        """By the root of a lineage's tree, and a fact that it has."""
 
     async def pack(self, name: str) -> Pack:
         return self._packs.get(name) or await self._packs.load(name, partial(self._fetch, name))

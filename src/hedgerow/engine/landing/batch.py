@@ -10,13 +10,14 @@ import msgspec
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.commits import Commits, NewPack, describe_all
 from hedgerow.engine.landing import merge_records
 from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.detaches import Detached
-from hedgerow.format.pack import Manifest, Node, Pointer, SetBack, StoredCommit
+from hedgerow.format.pack import Lineage, Manifest, Node, Pointer, SetBack, StoredCommit
 from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Refs, reign_guard
@@ -76,6 +77,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """Whether it reverts to computed values. Only the reverted commit may have what they were computed from."""
     rests_on_history: bool = False
     """Whether it is right only on the head that its planner read. Even a merge that changes no cell adds a route."""
+    facts: tuple[str, ...] = ()
+    """Those that its lineage must have, besides its first parent's."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -136,11 +139,13 @@ async def build(
     return _packed(commits, ref, revision, accepted, chain, nodes, now) if accepted else None
 
 
-def of_one(commits: Commits, proposal: Proposal, parent: StoredCommit, manifest: Manifest) -> Batch:
+async def of_one(commits: Commits, proposal: Proposal, parent: StoredCommit, manifest: Manifest) -> Batch:
     """`build`, for a proposal that was just planned on `parent`, and that gives this manifest with a short tail."""
     ref, now = proposal.ref, time.monotonic()
-    commit = _commit(proposal, ref, ref.head, parent, _forks(ref, parent), manifest, _NO_WAIT)
-    return _packed(commits, ref, proposal.revision, [proposal], [commit], [], now)
+    nodes: list[Node] = []
+    lineage = await fact_sets.of_child(commits, parent, proposal.facts, nodes)
+    commit = _commit(proposal, ref, ref.head, parent, _forks(ref, parent), manifest, lineage, _NO_WAIT)
+    return _packed(commits, ref, proposal.revision, [proposal], [commit], nodes, now)
 
 
 def _packed(
@@ -230,6 +235,7 @@ async def _chain(
     forks = _forks(ref, parent)
     accepted: dict[str, Proposal] = {}
     chain: list[StoredCommit] = []
+    nodes: list[Node] = []
     has_new_root = False
     for p in proposals:
         if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
@@ -244,12 +250,12 @@ async def _chain(
             version, has_new_root = rebased, True
         accepted[p.op_id] = p
         version = await version.apply(p.plan.change)
-        parent = _commit(p, ref, parent_id, parent, forks, version.manifest, waited.get(id(p), _NO_WAIT))
+        lineage, late = await fact_sets.of_child(commits, parent, p.facts, nodes), waited.get(id(p), _NO_WAIT)
+        parent = _commit(p, ref, parent_id, parent, forks, version.manifest, lineage, late)
         parent_id = pack.pointer("", len(chain))
         chain.append(parent)
         if has_new_root:
             break  # Only a flush can record that. The queue ends a batch with such a proposal.
-    nodes: list[Node] = []
     if has_new_root or (chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL)):
         chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(parent.depth, nodes))
     return list(accepted.values()), chain, nodes
@@ -269,6 +275,7 @@ def _commit(
     parent: StoredCommit,
     forks: dict[str, int],
     manifest: Manifest,
+    lineage: Lineage,
     late: timedelta,
 ) -> StoredCommit:
     counts, prepared = p.plan.counts, p.plan.change.prepared
@@ -306,4 +313,5 @@ def _commit(
         own_time=own_time,
         set_back=set_back_after(parent, stamp, own_time),
         last_detach=last_detach(parent_id, parent, ref.line),
+        lineage=lineage,
     )

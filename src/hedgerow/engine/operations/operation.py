@@ -65,6 +65,8 @@ class Intent(msgspec.Struct, frozen=True):
     ticket: int = 0
     call: bytes = b""
     """The hash of the request without its data."""
+    facts: tuple[str, ...] = ()
+    """What a write adds to its branch's lineage."""
 
     @property
     def barred_key(self) -> str:

@@ -56,7 +56,9 @@ class FirstWrite(NamedTuple):
         plan, written = Plan(change, premises, Counts(added, repeats * cells_a_row)), {number: segment}
         about = written, Counts(added), None, "", self.order.guards(written)
         proposal = await proposal_of(attempt, self.branch, attempt.fence, plan, None, *about)
-        built = batch.of_one(engine.commits, proposal, self.parent, self.target.after(change, {number: 0}))
+        built = await batch.of_one(
+            engine.commits, proposal, self.parent, self.target.after(change, {number: 0})
+        )
         guards, changes = await batch.stage(engine.commits, engine.refs, built, True)
         if time.monotonic() - built.stamped_at > batch.MOST_LATE_SECONDS:
             return None

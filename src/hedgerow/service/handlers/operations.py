@@ -17,6 +17,7 @@ from hedgerow.engine.undoing import undo
 from hedgerow.engine.writing import writes
 from hedgerow.errors import InvalidInput, NotFound, OpIdReused, Unauthorized, Unavailable
 from hedgerow.filters import steps
+from hedgerow.format import facts
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import EXACT, call_of, fingerprint
 from hedgerow.service.registry import handler
@@ -26,7 +27,11 @@ from hedgerow.values import Data
 
 
 def intent_of(
-    permit: Permit, request: messages.Operation, data_digest: str = "", former_digest: str = ""
+    permit: Permit,
+    request: messages.Operation,
+    data_digest: str = "",
+    former_digest: str = "",
+    recorded: tuple[str, ...] = (),
 ) -> Intent:
     exact = fingerprint(request, data_digest)
     former = (exact, fingerprint(request, former_digest)) if former_digest else (exact,)
@@ -40,6 +45,7 @@ def intent_of(
         request.is_failover,
         request.ticket,
         call=call_of(request) if data_digest or getattr(request, "where", None) else exact,
+        facts=recorded,
     )
 
 
@@ -57,7 +63,13 @@ async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef
         intent,
         names,
         lambda attempt: naming.create(
-            attempt, request.kind, request.name, request.source, request.exist_ok, request.where
+            attempt,
+            request.kind,
+            request.name,
+            request.source,
+            request.exist_ok,
+            request.where,
+            request.where_text,
         ),
         is_fork=request.source not in (None, request.name) and not (request.where or request.exist_ok),
     )
@@ -127,8 +139,18 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
             request.tested,
         )
 
-    intent = intent_of(permit, request, intake.digest, intake.former_digest)
+    intent = intent_of(permit, request, intake.digest, intake.former_digest, _produced(request, intake))
     return await perform(engine, intent, [request.branch], write)
+
+
+def _produced(request: messages.Attach, intake: Intake) -> tuple[str, ...]:
+    """A plain attach's message is no fact: jobs give each write its own, and the lineage would grow like the log."""
+    keys = [name for name in intake.columns if name != "id"]
+    if request.policy != "fill":
+        return (facts.encode(facts.Production(request.producer, keys)),)
+    inputs = sorted(set(request.inputs) - {"id", *request.tested})
+    fact = facts.encode(facts.Production(request.producer, keys, inputs, request.function, request.message))
+    return (fact,) if request.function else (fact, facts.GAP)
 
 
 @handler
