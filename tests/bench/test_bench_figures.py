@@ -49,20 +49,28 @@ def test_a_store_at_half_the_rate_is_overloaded():
 
 
 def test_costs_leave_out_the_generator_and_restarted_nodes():
-    before = [NodeUsage("a", 10, 5, 1000, 100), NodeUsage("restarted", 50)]
-    after = [NodeUsage("a", 13, 7, 9000, 600), NodeUsage("restarted", 2)]
+    before = [NodeUsage("a", 10, 5, 1000, 100, asked=0), NodeUsage("restarted", 50, asked=0)]
+    after = [NodeUsage("a", 13, 7, 9000, 600, asked=10), NodeUsage("restarted", 2, asked=10)]
     costs = measure(SETTINGS, [account(DUE + 0.05, nodes=[before, after])]).costs
     assert (costs.client_cpu_ms, costs.generator_cpu_ms, costs.sent_bytes) == pytest.approx((20, 10, 10))
     server = costs.server
     assert (server.nodes, server.cpu_ms, server.written_bytes, server.stored_bytes) == (1, 30, 80, 5)
+    assert server.left_out == ["restarted"]
+
+
+def test_a_late_reading_counts_its_own_cycles_and_a_silent_node_is_named():
+    before = [NodeUsage("a", 1, asked=0), NodeUsage("late", 1, asked=5), NodeUsage("silent", 1, asked=0)]
+    after = [NodeUsage("a", 2, asked=10), NodeUsage("late", 2, asked=10), NodeUsage("silent")]
+    figures = measure(SETTINGS, [account(DUE + 0.05, nodes=[before, after])])
+    assert figures.costs.server.cpu_ms == pytest.approx(10 + 20)
+    assert "leave out silent," in render(Report(SETTINGS, figures, [], 0, 0, []))
 
 
 def test_the_leader_is_counted_apart_and_the_wire_includes_the_clients():
     def node(name, scale, leading=False):
         sent = {"packets": 100 * scale, "bytes": 1000 * scale, "sends": 50 * scale, "round_trips": 25 * scale}
-        return NodeUsage(
-            name, cpu_by_role={"journal": scale, "front": 2 * scale}, sent=sent, refs_leading=leading
-        )
+        roles = {"journal": scale, "front": 2 * scale}
+        return NodeUsage(name, cpu_by_role=roles, sent=sent, refs_leading=leading, asked=10 * (scale > 1))
 
     nodes = [[node("a", 1), node("b", 1)], [node("a", 4, leading=True), node("b", 2)]]
     server = measure(SETTINGS, [account(DUE + 0.05, nodes=nodes)]).costs.server
@@ -76,8 +84,11 @@ def test_the_report_says_when_the_servers_were_not_measured(nodes):
     assert "server/cycle not measured" in render(Report(SETTINGS, figures, [], 0, 0, []))
 
 
-@pytest.mark.parametrize(("retry_until", "expected"), [(5, [NodeUsage("a", 3.0)]), (1, [])])
-def test_a_status_without_usage_is_asked_for_again_while_that_is_timely(retry_until, expected):
-    statuses = ({"nodes": [{"name": "a", "cpu_seconds": seconds}]} for seconds in (None, None, 3.0))
+@pytest.mark.parametrize(("retry_until", "late"), [(5, NodeUsage("b", 3.0, asked=2)), (1, NodeUsage("b"))])
+def test_a_status_without_usage_is_asked_for_again_while_that_is_timely(retry_until, late):
+    statuses = (
+        {"nodes": [{"name": "a", "cpu_seconds": a}, {"name": "b", "cpu_seconds": b}]}
+        for a, b in [(None, None), (1.0, None), (2.0, 3.0)]
+    )
     session = SimpleNamespace(store=SimpleNamespace(status=statuses.__next__), now=count().__next__)
-    assert _read_nodes(session, retry_until) == expected
+    assert _read_nodes(session, retry_until) == [NodeUsage("a", 1.0, asked=1), late]

@@ -27,8 +27,8 @@ from hedgerow.errors import NotFound, Unavailable
 
 CROSSING_INTERVAL_SECONDS = 0.5
 CLEAN_UP_SECONDS = 20.0
-LATE_READING_SHARE = 0.02
-"""Of the measured window. A reading of the nodes that is this late skews their costs by as much."""
+LATE_READING_SECONDS = 4.0
+"""For this long, or half the window, nodes that gave no usage are asked again."""
 
 
 def drive(store: Store, settings: Settings, number: int, start: float) -> Account:
@@ -204,19 +204,23 @@ def _watch_self(session: Session) -> None:
 
 def _watch_nodes(session: Session) -> None:
     settings = session.plan.settings
+    patience_seconds = min(LATE_READING_SECONDS, settings.seconds / 2)
     for edge in settings.window:
         session.sleep_until(edge)
         with session.checking("status"):
-            session.account.nodes.append(_read_nodes(session, edge + LATE_READING_SHARE * settings.seconds))
+            session.account.nodes.append(_read_nodes(session, edge + patience_seconds))
 
 
 def _read_nodes(session: Session, retry_until: float) -> list[NodeUsage]:
-    """Under load, a status may come back with the usage of no node."""
+    """Each node's first reading. Under load, a status may lack the usage of any. One that never came has no time."""
+    found: dict[str, NodeUsage] = {}
     while True:
-        nodes = session.store.status()["nodes"]
-        measured = [node for node in nodes if node.get("cpu_seconds") is not None]
-        if measured or not nodes or session.now() >= retry_until:
-            return msgspec.convert(measured, list[NodeUsage])
+        asked, nodes = session.now(), session.store.status()["nodes"]
+        for node in nodes:
+            if node.get("cpu_seconds") is not None:
+                found.setdefault(node["name"], msgspec.convert(node | {"asked": asked}, NodeUsage))
+        if all(node["name"] in found for node in nodes) or asked >= retry_until:
+            return [found.get(node["name"]) or NodeUsage(node["name"]) for node in nodes]
         time.sleep(0.1)
 
 

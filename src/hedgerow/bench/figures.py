@@ -43,7 +43,7 @@ class Server(msgspec.Struct, frozen=True):
     """The sum over the nodes, for each cycle."""
 
     nodes: int
-    """Those that ran throughout the window. The others are left out."""
+    """Those that ran throughout the window, and gave their usage at both ends."""
     cpu_ms: float
     written_bytes: float
     stored_bytes: float
@@ -51,6 +51,8 @@ class Server(msgspec.Struct, frozen=True):
     cpu_ms_by_role: dict[str, float]
     """The `leader` is the journal's process on the node that led at the end, and is not in `journal`."""
     wire: Wire
+    left_out: list[str] = []
+    """The other nodes. With any, the sums are too low."""
 
 
 class Costs(msgspec.Struct, frozen=True):
@@ -142,7 +144,7 @@ def measure(settings: Settings, accounts: list[Account]) -> Figures:
             for kind in Kind
             if len(chosen := measured["cycle"][plan.kind[measured["job"]] == kind])
         },
-        costs=_costs(accounts[: settings.drivers], answered),
+        costs=_costs(accounts[: settings.drivers], cycles, answered),
         counts={name: int(count) for name, count in counts.items()},
         answers_each_second=np.bincount(
             (answered["answered"] - begin).astype(int), minlength=int(settings.seconds)
@@ -197,7 +199,7 @@ def _delays(seconds: npt.NDArray[np.float32]) -> Delays:
     return Delays(*(1e3 * float(x) for x in np.percentile(seconds, [50, 99, 100], method="higher")))
 
 
-def _costs(accounts: list[Account], answered: Cycles) -> Costs:
+def _costs(accounts: list[Account], cycles: Cycles, answered: Cycles) -> Costs:
     count = max(1, len(answered))
 
     def used(name: str) -> float:
@@ -211,34 +213,40 @@ def _costs(accounts: list[Account], answered: Cycles) -> Costs:
         generator_cpu_ms=1e3 * used("generator_seconds"),
         arrow_bytes=float(answered["arrow_bytes"].sum()) / count,
         sent_bytes=used("sent_bytes"),
-        server=_server(accounts[0].nodes, count, Wire(used("sent_packets"), used("sent_bytes"))),
+        server=_server(accounts[0].nodes, cycles, Wire(used("sent_packets"), used("sent_bytes"))),
     )
 
 
-def _server(readings: list[list[NodeUsage]], count: int, clients: Wire) -> Server | None:
+def _server(readings: list[list[NodeUsage]], cycles: Cycles, clients: Wire) -> Server | None:
+    """A reading may be late, so each node's use is shared among the cycles between its own two."""
     if len(readings) < 2:
         return None
-    before = {node.name: node for node in readings[0]}
-    after = [n for n in readings[1] if n.name in before and n.cpu_seconds >= before[n.name].cpu_seconds]
-    if not after:
+    before, spans = {node.name: node for node in readings[0]}, []
+    for new in readings[1]:
+        old = before.get(new.name)
+        if old and old.asked is not None and new.asked is not None and new.cpu_seconds >= old.cpu_seconds:
+            spans.append((old, new, max(1, len(_answered(cycles, old.asked, new.asked)))))
+    if not spans:
         return None
 
     def used(name: str) -> float:
-        return float(sum(getattr(node, name) - getattr(before[node.name], name) for node in after)) / count
+        return float(sum((getattr(new, name) - getattr(old, name)) / count for old, new, count in spans))
 
     roles, wire = defaultdict[str, float](float), msgspec.structs.asdict(clients)
-    for node in after:
-        for role, seconds in node.cpu_by_role.items():
-            name = "leader" if role == "journal" and node.refs_leading else role
-            roles[name] += 1e3 * (seconds - before[node.name].cpu_by_role.get(role, 0)) / count
-        for name, total in node.sent.items():
-            wire[name] += (total - before[node.name].sent[name]) / count
+    for old, new, count in spans:
+        for role, seconds in new.cpu_by_role.items():
+            name = "leader" if role == "journal" and new.refs_leading else role
+            roles[name] += 1e3 * (seconds - old.cpu_by_role.get(role, 0)) / count
+        for name, total in new.sent.items():
+            wire[name] += (total - old.sent[name]) / count
+    measured = {new.name for _, new, _ in spans}
     return Server(
-        nodes=len(after),
+        nodes=len(spans),
         cpu_ms=1e3 * used("cpu_seconds"),
         written_bytes=used("written_bytes"),
         stored_bytes=used("stored_bytes"),
-        largest_rss_bytes=max(node.rss_bytes for node in after),
+        largest_rss_bytes=max(new.rss_bytes for _, new, _ in spans),
         cpu_ms_by_role=dict(sorted(roles.items(), key=lambda item: -item[1])),
         wire=Wire(**wire),
+        left_out=sorted({node.name for nodes in readings for node in nodes} - measured),
     )

@@ -51,6 +51,8 @@ class NodeUsage(msgspec.Struct, frozen=True):
     cpu_by_role: dict[str, float] = {}
     sent: dict[str, int] = {}
     refs_leading: bool | None = None
+    asked: float | None = None
+    """When it was read. None if the node gave no usage."""
 
 
 class Pinned(msgspec.Struct, frozen=True):

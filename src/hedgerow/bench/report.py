@@ -114,6 +114,10 @@ def _cost_lines(costs: Costs) -> list[str]:
             f"wire/cycle   {wire.packets:,.1f} packets, {wire.bytes / 1e3:,.0f} kB; "
             f"among servers, {wire.sends:,.1f} sends and {wire.round_trips:,.1f} round trips",
         ]
+        if server.left_out:
+            lines.append(
+                f"TOO LOW      those lines leave out {', '.join(server.left_out)}, which restarted or gave no usage"
+            )
     else:
         lines.append("server/cycle not measured: no node gave its usage at both ends of the window")
     return lines
