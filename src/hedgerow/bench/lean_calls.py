@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.api.outcomes import Failure
+from hedgerow.api.release import USER_AGENT
 from hedgerow.bench.cycle import Session
 from hedgerow.client.http.heads import Head
 from hedgerow.client.http.nodes import SILENCE_SECONDS
@@ -52,7 +53,7 @@ class Caller:
     def __init__(self, session: Session, worker: int, tls: ssl.SSLContext) -> None:
         self._session, self._turn, self._tls = session, worker, tls
         self._client = session.store.session
-        self._headers = f"Host: hedgerow\r\nAuthorization: Bearer {self._client.known_token()}"
+        self._headers = f"Host: hedgerow\r\n{USER_AGENT}Authorization: Bearer {self._client.known_token()}"
         self._connection: _Connection | None = None
 
     async def call(self, request: Operation, data: pa.Table | None = None) -> Any:

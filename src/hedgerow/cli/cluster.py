@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 import click
 
 from hedgerow.api.hosts import DEFAULT_PORT
+from hedgerow.api.release import VERSIONS
 from hedgerow.cli.interrupts import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
 from hedgerow.cluster.map.changes import WeakerPromise, coded_from_the_start
@@ -89,6 +90,17 @@ def restart(folder: Path, names: tuple[str, ...], timeout: float) -> None:
 
     leave_ctrl_c_to_asyncio()
     restarts.restart(folder, names, timeout, click.echo)
+
+
+@cluster.command()
+@folder_argument
+def finalize(folder: Path) -> None:
+    """End an upgrade: let the nodes use what their release has added. None can then go back."""
+    from hedgerow.cluster import upgrades  # `hedgerow node` does without NumPy and Arrow.
+
+    leave_ctrl_c_to_asyncio()
+    is_raised = asyncio.run(upgrades.finalize(local.Local(folder.resolve()).cluster))
+    click.echo(f"The cluster is {'now' if is_raised else 'already'} at version {VERSIONS[-1]}.")
 
 
 @cluster.command()

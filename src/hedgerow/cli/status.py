@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -108,6 +109,8 @@ def cluster_notes(cluster: dict[str, Any]) -> Iterator[str]:
         yield f"Every copy of {ruined:,} or more objects is damaged or gone: run `hedgerow check`."
     if past := max(node["only_in_history"] or 0 for node in nodes):
         yield f"{past:,} or more objects are gone. At the last `check`, only earlier commits needed them."
+    if "version" in cluster:
+        yield from _release_notes(cluster)
     if cluster.get("kept"):
         yield safe(f"Note: {cluster['kept']}.")
     if cluster.get("move"):
@@ -119,6 +122,18 @@ def cluster_notes(cluster: dict[str, Any]) -> Iterator[str]:
         yield "Too many nodes have failed: some or all requests wait until they are back."
     else:
         yield f"The cluster can take {spare} more failure{'s' * (spare != 1)}."
+
+
+def _release_notes(cluster: dict[str, Any]) -> Iterator[str]:
+    names = defaultdict(list)
+    for node in cluster["nodes"]:
+        if node["release"]:
+            names[node["release"]].append(node["name"])
+    running = (f"{it} on {', '.join(names[it])}" if len(names) > 1 else it for it in sorted(names))
+    yield safe(f"The cluster is at version {cluster['version']}, and runs {', and '.join(running)}.")
+    for token, releases in cluster["clients"].items():
+        if others := [it for it in releases if names.keys() != {it}]:
+            yield safe(f"The token {token} has clients of {', '.join(others)}.")
 
 
 def _state(node: dict[str, Any]) -> str:

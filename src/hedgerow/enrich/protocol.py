@@ -26,7 +26,7 @@ ADDRESS, SIZE, READY, WHOLE = "/address", "/size", "/ready", "/whole"
 """Extra columns in answers. No column of the store starts with a slash."""
 
 
-class Job(msgspec.Struct, frozen=True, array_like=True):
+class Job(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Workers with equal jobs share a run."""
 
     trunk: str
@@ -115,7 +115,7 @@ class Batch(msgspec.Struct, array_like=True, tag="batch"):
 Task = Survey | Batch
 
 
-class Done(msgspec.Struct, frozen=True, array_like=True):
+class Done(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The end of a task. What it computed is committed."""
 
     task: int

@@ -7,7 +7,7 @@ from hedgerow.format.notes import Notes
 MASK_BYTES_AN_ENTRY = 16
 
 
-class Prepared(msgspec.Struct, array_like=True):
+class Prepared(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """The tree that a large change makes of the head on which it was planned. No commit stores this record."""
 
     head: str
@@ -26,7 +26,7 @@ class Prepared(msgspec.Struct, array_like=True):
     """It rests on no segment with a higher number."""
 
 
-class Change(msgspec.Struct, array_like=True, omit_defaults=True):
+class Change(msgspec.Struct, array_like=True, omit_defaults=True, forbid_unknown_fields=True):
     states: dict[int, int] = {}
     """For each segment that is held differently afterwards, all of its state but the shadow. Flags are only added."""
     counts: dict[str, int] = {}
@@ -65,7 +65,7 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True):
         )
 
 
-class Premises(msgspec.Struct, array_like=True, omit_defaults=True):
+class Premises(msgspec.Struct, array_like=True, omit_defaults=True, forbid_unknown_fields=True):
     states: dict[int, int] = {}
     """These segments have these states."""
     removals: int = 0
@@ -89,7 +89,7 @@ class Counts(msgspec.Struct, array_like=True, omit_defaults=True):
     suppressed: int = 0
 
 
-class Plan(msgspec.Struct, array_like=True):
+class Plan(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """It is right on any commit of the branch at which its premises hold."""
 
     change: Change

@@ -13,7 +13,7 @@ MOST_RANGES = 1 << 16
 """Beyond this, the nearest ranges are joined, with the rows between them."""
 
 
-class Detached(msgspec.Struct, frozen=True, array_like=True):
+class Detached(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     producer: str
     keys: tuple[str, ...] | None
     """None for all."""

@@ -18,7 +18,7 @@ from hedgerow.format.payloads import KEY_BYTES, LARGE_BYTES, Hash
 _WHOLE, _KEYED = b"\0", b"\1"
 
 
-class Promise(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Promise(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """What a writer says of a payload that it names."""
 
     proof: bytes

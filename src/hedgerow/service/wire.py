@@ -14,6 +14,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.api.hosts import PROTOCOL
+from hedgerow.api.release import RELEASE
 from hedgerow.errors import InvalidInput
 from hedgerow.service import arrow_streams, light_columns
 from hedgerow.service.messages import Attach, ImportRows
@@ -110,6 +111,8 @@ def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any
         data = decode_light(light, table) if decode_light else table
         return request, data if type in (ImportRows, Attach) else values.as_table(data)
     except _MALFORMED as error:
+        if isinstance(error, msgspec.ValidationError) and "unknown field" in str(error):
+            raise InvalidInput(f"hedgerow {RELEASE} cannot honour this {type.__name__}: {error}") from None
         raise _unreadable(error) from None
 
 

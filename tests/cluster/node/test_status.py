@@ -96,7 +96,7 @@ def test_metrics_add_up_the_requests_of_all_of_a_nodes_fronts(cluster):
 
     # The node's home keeps the totals, and a front can serve before it has started.
     eventually(lambda: answer(cluster, "/metrics"), lambda status: status == 200)
-    refusals = "hedgerow_request_seconds_count", "Describe", "Unauthorized"
+    refusals = "hedgerow_request_seconds_count", "Describe", "Unauthorized", "nobody"
     eventually(scrape, lambda found: found.get(refusals) == 20)
     for found in (scrape() for _ in range(10)):
         assert found[refusals] == 20

@@ -15,6 +15,7 @@ from typing import Protocol, TypeVar
 from urllib.parse import urlsplit
 
 from hedgerow.api.hosts import DEFAULT_PORT
+from hedgerow.api.release import USER_AGENT
 from hedgerow.client.http import heads
 from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.errors import InvalidInput
@@ -96,7 +97,7 @@ class Connection:
         It starts again whenever the node says that more of the request has come, and no answer that moves is cut off.
         """
         head = (
-            f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n{header}"
+            f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n{USER_AGENT}{header}"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode()
         self._began = self._moved_at = time.monotonic()

@@ -16,6 +16,7 @@ from typing import Any, cast
 import aiofastnet
 
 from hedgerow.api.outcomes import Failure
+from hedgerow.api.release import USER_AGENT
 from hedgerow.client.http.connection import HASTY_SECONDS
 from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.client.http.nodes import Node
@@ -49,7 +50,7 @@ class RangeConnection(asyncio.BufferedProtocol):
         """Fill the room of each ask but those that it returns. An answer that moves outlasts the deadline."""
         body = wire.encode(ReadRanges(asks), None)
         head = (
-            f"POST {wire.PATH}{ReadRanges.__name__} HTTP/1.1\r\nHost: hedgerow\r\n"
+            f"POST {wire.PATH}{ReadRanges.__name__} HTTP/1.1\r\nHost: hedgerow\r\n{USER_AGENT}"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         try:

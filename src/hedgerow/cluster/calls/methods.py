@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import cached_property
 from typing import Any, Generic, TypeVar, get_args
 
-from msgspec import msgpack
+from msgspec import ValidationError, msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
@@ -43,14 +43,17 @@ class Method(Generic[Request, Answer]):
         return self._requests.decode(body)
 
     def answer_in(self, body: bytes) -> Answer:
-        return self._answers.decode(body)
+        try:
+            return self._answers.decode(body)
+        except ValidationError as error:
+            raise Unavailable(f"this release cannot honour an answer to {self._name}: {error}") from None
 
     async def call(self, peers: Peers, node: Node, request: Request) -> Answer:
-        return self._answers.decode(await peers.call(node, self._role, self._name, msgpack.encode(request)))
+        return self.answer_in(await peers.call(node, self._role, self._name, msgpack.encode(request)))
 
     async def first(self, peers: Peers, nodes: Sequence[Node], request: Request) -> Answer:
         """The answer of the first node that gives one."""
-        return self._answers.decode(await peers.first(nodes, self._role, self._name, msgpack.encode(request)))
+        return self.answer_in(await peers.first(nodes, self._role, self._name, msgpack.encode(request)))
 
     async def each(self, peers: Peers, nodes: Sequence[Node], request: Request) -> dict[str, Answer]:
         """The answers of the nodes that can be reached, by id."""

@@ -6,6 +6,7 @@ A general server copies a body twice and builds a dozen objects for a request, w
 import asyncio
 import fcntl
 import os
+import re
 import termios
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
@@ -36,6 +37,7 @@ _SEND_BYTES = _READ_BYTES = 1 << 20
 _COPIED_BYTES = 128 << 10
 """Enough to fill a transport, which then says when the socket has room again."""
 _END = b"\r\n\r\n"
+_AGENT = re.compile(rb"hedgerow/([\w.+]{1,24})")
 _CROWDED = CROWDED_HEADER + b": 1\r\n"
 _STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
 _ANSWER_HEAD = b"%bContent-Length: %b\r\nContent-Type: %b\r\nConnection: %b\r\n%b\r\n"
@@ -53,6 +55,8 @@ class Head:
         self.path = self.query = self.authorization = ""
         self.size: int | None = None
         self.map = b""
+        self.release = "0.8.0"
+        """The client's. Only that one does not say."""
         self.is_bodiless = self.keeps_alive = self.is_chunked = False
         self._parser = httptools.HttpRequestParser(self)
         try:
@@ -77,6 +81,8 @@ class Head:
             self.authorization = value.strip().decode(errors="replace")
         elif name == MAP_HEADER:
             self.map = value
+        elif name == b"user-agent":
+            self.release = agent[1].decode() if (agent := _AGENT.fullmatch(value)) else ""
         elif name == b"transfer-encoding":
             self.is_chunked = True
 

@@ -167,8 +167,13 @@ class Front:
             with suppress(Unavailable, TimeoutError):  # A command that has just returned must show.
                 async with asyncio.timeout(_MAP_SECONDS):
                     await self._live.fresh()
-        status = await self._survey.status(self._count_needed, waiting)
-        return status | {"move": await self._survey.progress(self._refs) if self._refs else ""}
+        status, clients = await asyncio.gather(
+            self._survey.status(self._count_needed, waiting), self._metrics.clients()
+        )
+        return status | {
+            "clients": clients,
+            "move": await self._survey.progress(self._refs) if self._refs else "",
+        }
 
     async def _count_needed(self) -> int:
         engine = self._ready()
@@ -231,7 +236,9 @@ class Front:
                 outcome = await self._refuse(http, visit, error)
                 return
             ready, size, place = monotonic(), sum(map(len, parts)), visit.place
-            self._metrics.count(name, "ok", ready - began, http.received_bytes, size)
+            self._metrics.count(
+                (name, "ok", visit.token, visit.release), ready - began, http.received_bytes, size
+            )
             if not self._gathering.keeps(http, is_operation, http.received_bytes, size):
                 http.keeps_alive = False
             if place and size > JOINED_BYTES:
@@ -259,7 +266,8 @@ class Front:
             kind = Unavailable if isinstance(error, _OWN_TROUBLE) else HedgerowError
             error = kind(f"{self._me.name} failed with {error!r}; its log has more")
         refusal = Failure.of(error)
-        self._metrics.count(visit.name, refusal.error, monotonic() - visit.began, http.received_bytes, 0)
+        labels = visit.name, refusal.error, visit.token, visit.release
+        self._metrics.count(labels, monotonic() - visit.began, http.received_bytes, 0)
         await self._send(http, visit, _status(error), [wire.encode(refusal, None)])
         return refusal.error
 
@@ -315,13 +323,18 @@ class Front:
                 "install the same one"
             )
         caller = await self._tokens.caller(head.token, is_operation)
-        visit.token = caller.token
+        visit.token, visit.release = caller.token, "" if head.query else head.release
         if not kind and head.path == _STATUS_PATH:
             return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
         if head.map:
             http.header = await self._herald.answer(head.map)
-        if not kind or (size := head.size) is None:
-            raise InvalidInput(f"{head.path!r:.80} is not a request, or came without its length")
+        if not kind:
+            raise InvalidInput(
+                f"{head.path!r:.80} is not a request of hedgerow {RELEASE}, which {self._me.name} runs. "
+                "Upgrade the cluster to this client's release"
+            )
+        if (size := head.size) is None:
+            raise InvalidInput(f"{head.path} came without its length")
         if is_operation:
             caller.require("write")  # Before an upload is read.
         if size > kind.cost.most_bytes:
@@ -333,6 +346,8 @@ class Front:
             body = await self._receive(http, visit, gates, kind, size)
             request, data = await offload(size, wire.decode_request, body, kind)
             del body  # Columns that have been expanded do not need it.
+        if request.since:
+            await self._require_version(request)
         rows = 0 if data is None else len(data)
         if is_operation and data:  # It may stand for far more than its size, as a dictionary does.
             size = max(size, await weigh(data))
@@ -378,6 +393,13 @@ class Front:
         if takes_plan and APART in table.column_names:
             table = await offload(256 * len(table), self._planner.planned, caller.token, table)
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
+
+    async def _require_version(self, request: Request[Any]) -> None:
+        if not (self._live.map.has(request.since) or (await self._live.fresh()).has(request.since)):
+            raise InvalidInput(
+                f"this {type(request).__name__} came with hedgerow {request.since}, and the cluster is at version "
+                f"{self._live.map.cluster_version} until `hedgerow cluster finalize` is run"
+            )
 
     async def _receive(
         self, http: Exchange, visit: Visit, gates: dict[str, Gate], kind: type[Request[Any]], size: int

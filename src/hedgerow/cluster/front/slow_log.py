@@ -23,10 +23,12 @@ logger = logging.getLogger(__name__)
 class Visit:
     """One request's time in a front. It must be made in the task that serves the request."""
 
-    __slots__ = ("began", "name", "node", "place", "task", "token", "waits")
+    __slots__ = ("began", "name", "node", "place", "release", "task", "token", "waits")
 
     def __init__(self, name: str, node: str) -> None:
         self.name, self.node, self.token = name, node, "nobody"
+        self.release = ""
+        """That of its client, once the token is known. It stays empty if another front handed the request over."""
         self.began, self.task, self.waits = monotonic(), asyncio.current_task(), Waits()
         self.place: Place | None = None
         waits.set(self.waits)

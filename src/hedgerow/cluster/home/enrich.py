@@ -36,7 +36,7 @@ _SWEEP_SECONDS = 600
 _CLAIM_PAUSE_SECONDS, _CLAIM_TRIES = 0.1, 20
 
 
-class _Handover(msgspec.Struct):
+class _Handover(msgspec.Struct, forbid_unknown_fields=True):
     job: Job
     revision: int
     """Of the key that names the giver as the owner."""

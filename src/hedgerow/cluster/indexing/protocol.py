@@ -60,13 +60,13 @@ def words_producer(segment: Segment) -> str | None:
     return None if segment.claims_ids else segment.producer
 
 
-class Announcement(Struct, array_like=True, gc=False):
+class Announcement(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     slots: Slots
     claims: dict[str, bytes]
     """By object: the squeezed claims of a segment in this part."""
 
 
-class Rivals(Struct, array_like=True, gc=False):
+class Rivals(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     upto: int
     """How far the shard must have read."""
     number: int
@@ -74,7 +74,7 @@ class Rivals(Struct, array_like=True, gc=False):
     """A shard that has not heard its claims raises `Absent`."""
 
 
-class Probe(Struct, array_like=True, gc=False):
+class Probe(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     upto: int
     exact: bool
     keys: bytes
@@ -86,12 +86,12 @@ class Probe(Struct, array_like=True, gc=False):
         return Claims(np.frombuffer(self.keys, np.uint64), details.astype(np.uint64, copy=False), self.exact)
 
 
-class Addressed(Struct, array_like=True, gc=False):
+class Addressed(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     incarnation: str
     slots: Slots
 
 
-class Questions(Addressed, array_like=True, gc=False):
+class Questions(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
     rivals: list[Rivals]
     probes: list[Probe]
     voters_term: int
@@ -102,18 +102,18 @@ class Questions(Addressed, array_like=True, gc=False):
     """That of the caller. Questions wait about as long for other fronts' claims, so the holder need not hurry."""
 
 
-class Crowd(Addressed, array_like=True, gc=False):
+class Crowd(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
     probe: Probe
     left_out: list[int] | None
     """As for `Index.crowd`."""
     voters_term: int = 0
 
 
-class Wanted(Addressed, array_like=True, gc=False):
+class Wanted(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
     segments: list[Segment]
 
 
-class Found(Struct, array_like=True, gc=False):
+class Found(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """`Matches`."""
 
     squeezed: bytes
@@ -131,7 +131,7 @@ class Found(Struct, array_like=True, gc=False):
         return Matches(*NO_MATCHES[:3], twins.reshape(2, -1), *others)
 
 
-class Answers(Struct, array_like=True, gc=False):
+class Answers(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """None is for a question that met a crowd."""
 
     rivals: list[list[int] | None]

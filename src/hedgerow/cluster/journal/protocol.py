@@ -22,7 +22,7 @@ HOLD_SECONDS = 1.0
 """How long a member keeps the question whether it leads, in case it soon does."""
 
 
-class Status(msgspec.Struct, frozen=True):
+class Status(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     state: State
     is_voter: bool
     leader: str | None
@@ -47,7 +47,7 @@ class Status(msgspec.Struct, frozen=True):
     """The latest in its journal."""
 
 
-class Voting(msgspec.Struct, frozen=True):
+class Voting(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What the leader knows of the members, by id."""
 
     voters: frozenset[str]
@@ -66,7 +66,7 @@ class Voting(msgspec.Struct, frozen=True):
         return "the journal's voters to change"
 
 
-class Lead(msgspec.Struct, frozen=True):
+class Lead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Which journal a member leads. It may be a stale one, or another store's."""
 
     origin: str

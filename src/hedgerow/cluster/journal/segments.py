@@ -18,7 +18,7 @@ from hedgerow.format import records
 from hedgerow.format.records import decode, encode, log_key
 
 
-class _Part(msgspec.Struct, array_like=True):
+class _Part(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """How a `LogPart` starts."""
 
     first: int

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hedgerow.api.release import VERSIONS
 from hedgerow.cluster.map.record import Layout, Loss, Machine, Map, Share, State
 from hedgerow.cluster.map.rows import rearranged
 from hedgerow.cluster.settings.config import ROLES, are_former_defaults
@@ -166,6 +167,11 @@ def moved(map: Map, id: str, host: str, port: int) -> Map:
     """The same machine, with its disk, at this address."""
     there = _with_machine(map, replace(_machine(map, id), host=host, port=port))
     return map if there == map else _next(there)
+
+
+def finalized(map: Map) -> Map:
+    """At this release's version, which bars the release before."""
+    return map if map.has(VERSIONS[-1]) else _next(map, finalized=VERSIONS[-1])
 
 
 def marked(map: Map, id: str, *, is_dead: bool) -> Map:

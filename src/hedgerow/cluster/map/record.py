@@ -11,6 +11,9 @@ from typing import TYPE_CHECKING, Literal, Self, TypeAlias
 import msgspec
 from xxhash import xxh3_128_digest
 
+from hedgerow.api.release import FIRST_VERSION, RELEASE, VERSIONS
+from hedgerow.errors import Unavailable
+
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
@@ -26,7 +29,28 @@ A retired one's id is barred, and its word ignored.
 """
 
 
-class Machine(msgspec.Struct, frozen=True):
+class WrongVersion(Unavailable):
+    """This release cannot serve the cluster. Its node stops, and clients go on to the others."""
+
+
+def require_version(version: str) -> None:
+    if version not in VERSIONS:
+        raise WrongVersion(
+            f"the cluster is at version {version}, at which hedgerow {RELEASE} cannot serve: install {version}"
+        )
+
+
+def _numbers(version: str) -> list[int]:
+    return [*map(int, version.split("."))]
+
+
+class _Versioned(msgspec.Struct):
+    """What every release can read of a map."""
+
+    finalized: str = FIRST_VERSION
+
+
+class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id: str
     """Never used again, unlike its name and address."""
     name: str
@@ -63,7 +87,7 @@ class Machine(msgspec.Struct, frozen=True):
         return self.state not in ("retiring", "retired")
 
 
-class Layout(msgspec.Struct, frozen=True):
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Where objects go."""
 
     since: int
@@ -110,7 +134,7 @@ class Layout(msgspec.Struct, frozen=True):
         return min(max(k + self.f, LEAST_OWNERS), self.width)
 
 
-class Share(msgspec.Struct, frozen=True):
+class Share(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A part of the index."""
 
     slots: int
@@ -118,7 +142,7 @@ class Share(msgspec.Struct, frozen=True):
     holders: tuple[str, ...]
 
 
-class Loss(msgspec.Struct, frozen=True):
+class Loss(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Published objects that nobody can supply."""
 
     names: tuple[str, ...] = ()
@@ -132,7 +156,7 @@ class Loss(msgspec.Struct, frozen=True):
         return cls(tuple(every[:MOST_NAMED]), xxh3_128_digest("".join(every).encode())) if every else cls()
 
 
-class Map(msgspec.Struct, frozen=True):
+class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: int
     """Each change adds one, and is stored only over the version that it was made from."""
     machines: tuple[Machine, ...]
@@ -156,6 +180,17 @@ class Map(msgspec.Struct, frozen=True):
     """Machines that were silent when their zone's vote was to pass to them, in that order. They are asked last."""
     forfeited: Loss = Loss()
     """What an operator has given up, and is still lost. It holds up no later move."""
+    finalized: str | msgspec.UnsetType = msgspec.UNSET
+    """The `cluster_version`, once that is past the first."""
+
+    @property
+    def cluster_version(self) -> str:
+        """The release whose messages and stored forms the nodes may use. See `api.release`."""
+        return self.finalized or FIRST_VERSION
+
+    def has(self, version: str) -> bool:
+        """Whether what came with that version may be sent or stored."""
+        return _numbers(version) <= _numbers(self.cluster_version)
 
     @property
     def age(self) -> tuple[int, int]:
@@ -227,4 +262,5 @@ class Map(msgspec.Struct, frozen=True):
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
+        require_version(msgspec.msgpack.decode(data, type=_Versioned).finalized)
         return msgspec.msgpack.decode(data, type=cls)

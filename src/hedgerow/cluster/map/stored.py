@@ -46,7 +46,7 @@ class StoredMap:
                 return
             new = known
             if not known.origin:  # No process founds a store before there is a map.
-                new = replace(known, version=1, origin=os.urandom(8).hex())
+                new = replace(changes.finalized(known), version=1, origin=os.urandom(8).hex())
                 new = new if store else changes.coded_from_the_start(new)
             await self._write(new, entry)
 

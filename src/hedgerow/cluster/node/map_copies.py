@@ -17,7 +17,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
-from hedgerow.cluster.map.record import Map
+from hedgerow.cluster.map.record import Map, WrongVersion, require_version
 from hedgerow.cluster.map.stored import StoredMap
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -55,15 +55,17 @@ async def learn_from_others(cluster: Cluster, live: LiveMap, supervisors: Superv
     nodes = list(
         {node.address("supervisor"): node for node in (*live.nodes.values(), *cluster.nodes)}.values()
     )
-    ages = {
-        node: age
+    newer = {
+        node: status
         for node, status in zip(nodes, await supervisors.statuses(nodes), strict=True)
         if status and live.map.origin in ("", status.map_origin)
-        if (age := (status.voters_term, status.map_version)) > live.map.age
+        if (status.voters_term, status.map_version) > live.map.age
     }
-    if ages:
+    if newer:
+        node = max(newer, key=lambda it: (newer[it].voters_term, newer[it].map_version))
+        require_version(newer[node].cluster_version)
         with suppress(Unavailable):
-            hear_of(live, await supervisors.map(max(ages, key=ages.__getitem__)))
+            hear_of(live, await supervisors.map(node))
 
 
 def hear_of(live: LiveMap, map: Map) -> None:
@@ -98,10 +100,14 @@ class MapCopies:
         live.on_change.append(self._share)
 
     async def follow(self) -> NoReturn:
+        """It raises `WrongVersion`, which stops the node."""
         while True:
-            is_fresh = False
-            with suppress(Unavailable):
+            try:
                 is_fresh = bool(self._live.map.voters and (await self._live.fresh()).version)
+            except WrongVersion:
+                raise
+            except Unavailable:
+                is_fresh = False
             if not is_fresh:
                 await learn_from_others(self._cluster, self._live, self._supervisors)
             await asyncio.sleep(_POLL_SECONDS)

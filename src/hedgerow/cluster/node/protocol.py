@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from hedgerow.api.hosts import NODE_PROTOCOL
+from hedgerow.api.release import FIRST_VERSION
 from hedgerow.cluster.calls.dialling import Resolver
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
@@ -94,6 +95,9 @@ class Status(msgspec.Struct):
     """The id of the machine whose folder it had as it started."""
     was_deleted: bool = False
     """Whether its data folder has been deleted or emptied since then."""
+    release: str | None = None
+    cluster_version: str = FIRST_VERSION
+    """That of its map."""
 
     def wrong_release(self) -> str | None:
         """What the cluster waits for, if this node cannot work with ours."""

@@ -37,7 +37,7 @@ _WRITABLE = "writable-"
 """Begins each node's trial key among the marks. It is not named like one, so it says nothing."""
 
 
-class Reached(msgspec.Struct):
+class Reached(msgspec.Struct, forbid_unknown_fields=True):
     closed: list[str] = []
     """The addresses of the ports that do not answer."""
     bucket: str | None = None

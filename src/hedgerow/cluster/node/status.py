@@ -41,6 +41,7 @@ class NodeReport(msgspec.Struct):
     name: str
     zone: str
     up: bool = False
+    release: str | None = None
     membership: State = "active"
     waiting_for: str | None = None
     restarts: dict[str, int] | None = None
@@ -142,6 +143,7 @@ class Survey:
                 it.waiting_for, it.stopped = waiting_fronts[it.name], sorted({*it.stopped, "front"})
         return {
             "nodes": reports,
+            "version": current.cluster_version,
             "spare_failures": spare_failures(current, {node.id: it for node, it in pairs}),
             "survives": survives(current, bool(self._cluster.s3)),
         }
@@ -272,7 +274,7 @@ class Survey:
                 self._cluster.endpoint(),
                 self._cluster.bucket(),
             )
-            report.refs_serving = status.is_voter
+            report.refs_serving, report.release = status.is_voter, status.release
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
             report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes

@@ -16,6 +16,7 @@ import msgspec
 from aiohttp import web
 
 from hedgerow.api.hosts import NODE_PROTOCOL
+from hedgerow.api.release import RELEASE
 from hedgerow.cluster import journal
 from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.map import changes
@@ -273,6 +274,7 @@ class _Supervisor:
         status.bucket, status.endpoint = self._cluster.bucket(), self._cluster.endpoint()
         status.map_origin, status.map_version = self._live.map.origin, self._live.map.version
         status.voters_term = self._live.map.voters_term
+        status.release, status.cluster_version = RELEASE, self._live.map.cluster_version
         status.can_code, status.marked = self._can_code(), self._marked
         status.was_deleted = bool(self._anchor and self._anchor.was_deleted)
         status.founding = self._founding.state() if self._founding else None

@@ -118,7 +118,7 @@ def _cut(rest: memoryview, lengths: Iterable[int]) -> Iterator[Bytes]:
         yield rest[start:stop] if stop - start >= _COPIED_BYTES else bytes(rest[start:stop])
 
 
-class Found(msgspec.Struct, array_like=True, gc=False):
+class Found(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """What one node has of one object."""
 
     sound: list[Held]
@@ -128,7 +128,7 @@ class Found(msgspec.Struct, array_like=True, gc=False):
     is_deleted: bool
 
 
-class Reports(msgspec.Struct):
+class Reports(msgspec.Struct, forbid_unknown_fields=True):
     whole_at: int | None
     found: list[Found]
 
@@ -137,7 +137,7 @@ class Reports(msgspec.Struct):
         return Report(found.sound, self.whole_at, found.is_missed or bool(found.damaged), found.is_deleted)
 
 
-class Listed(msgspec.Struct, Generic[N]):
+class Listed(msgspec.Struct, Generic[N], forbid_unknown_fields=True):
     found: list[N]
     is_whole: bool
     """Whether the node was whole before it looked."""
@@ -208,7 +208,7 @@ class Progress(msgspec.Struct):
     scans: int = 0
 
 
-class NodeStatus(Progress, kw_only=True):
+class NodeStatus(Progress, kw_only=True, forbid_unknown_fields=True):
     whole: bool
     """Whether it has caught up since it started. Until then it counts as failed."""
     disk_total_bytes: int

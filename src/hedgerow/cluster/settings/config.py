@@ -32,7 +32,7 @@ _MEMORY_GB_PER_CORE = 3
 DEFAULT_DATA = "/var/lib/hedgerow"
 
 
-class Node(msgspec.Struct, frozen=True):
+class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     host: str
     zone: str

@@ -31,7 +31,7 @@ _PARTS_AT_ONCE = 32
 _RECENT_ENTRIES = 4096
 
 
-class Fence(msgspec.Struct, frozen=True, array_like=True, order=True):
+class Fence(msgspec.Struct, frozen=True, array_like=True, order=True, forbid_unknown_fields=True):
     """The epoch in which an operation began. Whatever it publishes is guarded by that epoch being open."""
 
     epoch: int

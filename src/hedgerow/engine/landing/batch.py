@@ -35,7 +35,7 @@ MOST_LATE_SECONDS = 2.0
 _NO_WAIT = timedelta()
 
 
-class Proposal(msgspec.Struct, frozen=True, array_like=True):
+class Proposal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A planned commit. It can land on any head that admits its plan."""
 
     name: str

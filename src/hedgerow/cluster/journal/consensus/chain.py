@@ -60,7 +60,7 @@ class Ancestry(NamedTuple):
 NO_ANCESTRY = Ancestry()
 
 
-class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     after: Position
     end: Position
     body: bytes

@@ -66,7 +66,7 @@ class _Head(msgspec.Struct, frozen=True, array_like=True):
     ancestry: Ancestry = NO_ANCESTRY
 
 
-class _Record(msgspec.Struct, frozen=True, array_like=True):
+class _Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     standing: Standing
     committed: Position
     batches: list[Batch]

@@ -26,7 +26,7 @@ Lineage: TypeAlias = tuple[Step, ...]
 UNCHANGED: Lineage = (Step(0),)
 
 
-class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Line(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """What a member says of its descent."""
 
     store: str = ""

@@ -37,7 +37,7 @@ Seats: TypeAlias = dict[str, Seat]
 """By member. It is never changed in place. One that has left stays in it, so that no older seat can come back."""
 
 
-class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """What a member keeps on disk beside its batches."""
 
     promise: int = 0
@@ -49,7 +49,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Those of the term that it promised."""
 
 
-class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False, forbid_unknown_fields=True):
     pass
 
 

@@ -6,7 +6,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.replicas.messages import Cursor, Effect, Era
 
 
-class FeedRequest(msgspec.Struct):
+class FeedRequest(msgspec.Struct, forbid_unknown_fields=True):
     node: str
     era: Era
     cursor: Cursor
@@ -15,7 +15,7 @@ class FeedRequest(msgspec.Struct):
     f: int
 
 
-class FeedPage(msgspec.Struct):
+class FeedPage(msgspec.Struct, forbid_unknown_fields=True):
     cursor: Cursor
     """Where to go on from."""
     entries: bytes
@@ -33,14 +33,14 @@ class FeedPage(msgspec.Struct):
     """Both are of the map that the keeper follows."""
 
 
-class ListRequest(msgspec.Struct):
+class ListRequest(msgspec.Struct, forbid_unknown_fields=True):
     start: bytes
     last_epoch: int
     slots: bytes
     """A byte for each slot, nonzero if the caller wants its entries."""
 
 
-class ListPage(msgspec.Struct):
+class ListPage(msgspec.Struct, forbid_unknown_fields=True):
     entries: bytes
     end: bytes
     """It has all that sort before this."""
@@ -51,7 +51,7 @@ class ListPage(msgspec.Struct):
     """The entries that it knows to be lost or damaged."""
 
 
-class Gift(msgspec.Struct):
+class Gift(msgspec.Struct, forbid_unknown_fields=True):
     stored: dict[str, bytes]
     """By key."""
     replaces: bool
@@ -63,13 +63,13 @@ class Gift(msgspec.Struct):
     may_be_damaged: bool = False
 
 
-class Receipt(msgspec.Struct):
+class Receipt(msgspec.Struct, forbid_unknown_fields=True):
     are_users_busy: bool = False
     crowded_out: list[str] = []
     """The keys for which it has no room."""
 
 
-class Versioned(msgspec.Struct):
+class Versioned(msgspec.Struct, forbid_unknown_fields=True):
     version: int
     """Of the caller's map."""
     keys: list[str]
