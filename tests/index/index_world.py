@@ -209,6 +209,8 @@ class Network:
 
     async def call(self, node, role, method, body):
         self.sent[method] += 1
+        if role == "blobs":
+            return msgpack.encode(None)
         if method == "ask":
             self.sent["rivals"] += len(msgpack.decode(body, type=Questions).rivals)
         return await (await self.travel(node, role)).handlers()[method](body)

@@ -7,7 +7,7 @@ import shutil
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import copying, folders, holding, storing
+from hedgerow.cluster.indexing import copying, downloads, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.index import cover, extents, slots, table
@@ -134,11 +134,51 @@ def test_emptied_holders_copy_in_turn_and_none_waits_long_for_another(simulate, 
         await network.write(network.front(), list(range(100)))
         assert network.slowest < (17 if first == "is stuck" else 3)
         if first == "copies":
+            await asyncio.gather(*(network.holding(it).shard.reach(len(network.log)) for it in holders))
             after = [network.holding(it).position for it in holders]
             assert after[0] > before[0] and after[1:] == [it + 1 for it in before[1:]]
         await asyncio.sleep(60)
         assert {network.holding(it).position for it in holders[1:]} == {len(network.log)}
         assert network.fetches < 2 * TABLE_WRITES
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("emptied", [2, 3])
+def test_repair_is_held_up_only_while_a_share_without_a_holder_fetches_its_tags(
+    simulate, monkeypatch, emptied
+):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
+        network.shelf.catalog.objects.seconds = 0.3
+        empty(network, holders := network.map.index[0].holders[:emptied])
+        network.boot(*holders)
+        while (
+            holders[0] not in network.servers or network.holding(holders[0]).position < len(network.log) * 0.6
+        ):
+            await asyncio.sleep(0.1)
+        asked = network.sent["make_way"]
+        await asyncio.sleep(60)
+        assert network.sent["make_way"] == asked and bool(asked) == (emptied == 3)
+
+    simulate(story)
+
+
+def test_a_small_search_does_not_wait_for_the_parts_of_a_large_one(simulate, monkeypatch):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        hang_the_background(monkeypatch)
+        monkeypatch.setattr(downloads, "PARTS_AT_ONCE", 1)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(holders[0])
+        await asyncio.sleep(2)
+        network.shelf.catalog.objects.seconds = 0.1
+        large = asyncio.create_task(network.write(network.front(), list(range(2000))))
+        await asyncio.sleep(0.5)
+        await network.write(network.front(), [7_000])
+        assert not large.done() and network.slowest < 1
+        await large
 
     simulate(story)
 

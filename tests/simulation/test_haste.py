@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from replica_world import simulate
+from replica_world import Peers, simulate
 
 from hedgerow.cluster.replicas import haste
 from hedgerow.storage.objects import object_name
@@ -42,3 +42,21 @@ def test_a_refill_does_not_give_way_while_no_further_failure_is_allowed(emptied)
         assert [it.is_whole() for it in machines] == ([False] if emptied == "e" else [True, True])
 
     simulate(0, "a b c d e", story)
+
+
+def test_even_that_refill_pauses_for_a_share_of_the_index_but_never_stops():
+    async def story(world):
+        await world.start()
+        for number in range(20):
+            await world.machines["a"].objects.put(object_name(1, data := bytes([number])), data)
+        for machine in (machines := [world.machines[id] for id in "de"]):
+            await machine.crash()
+            machine.lose_disk(to_old=False)
+            machine.start()
+        await asyncio.sleep(0.1)
+        await haste.MAKE_WAY.each(Peers(world, world.machines["a"]), [it.node for it in machines], None)
+        await asyncio.sleep(10)
+        assert not any(it.is_whole() for it in machines)
+        await world.until(lambda: all(it.is_whole() for it in machines), 60)
+
+    simulate(0, "a b c d e", story, [(haste, "_WAY_SECONDS", 3600)])

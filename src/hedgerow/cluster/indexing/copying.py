@@ -7,14 +7,14 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from functools import partial
 from itertools import repeat, takewhile
 from pathlib import Path
 
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of
-from hedgerow.cluster.indexing.downloads import Download, Lanes
+from hedgerow.cluster.indexing.downloads import PARTS_AT_ONCE, Download, Lanes
+from hedgerow.cluster.indexing.fellows import Fellows
 from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index import extents, histories
@@ -39,20 +39,13 @@ logger = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(
-        self,
-        catalog: Catalog,
-        slots: Slots,
-        shard: Shard,
-        folder: Path,
-        positions_ahead: Callable[[], Awaitable[Collection[int]]],
-    ) -> None:
-        """`positions_ahead` gives those of the holders that answer, and come before this one."""
+    def __init__(self, catalog: Catalog, slots: Slots, shard: Shard, folder: Path, fellows: Fellows) -> None:
         self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
         self._downloads: list[Download] = []
         self._tries, self._faults = Counter[str](), Counter[str]()
         self._lanes = Lanes()
-        self._positions_ahead = positions_ahead
+        self._fellows = fellows
+        self._lacks_hot_parts = False
         self._stops = 0
         self._filling: list[asyncio.Task[None]] = []
         for left in own_files.files(folder, histories.PARTIAL):
@@ -122,24 +115,31 @@ class Copier:
         return wanted
 
     async def _queue_up(self, downloads: list[Download]) -> None:
-        async def is_another_copying() -> bool:
-            return any(it < _NEARLY_ALL * last for it in await self._positions_ahead())
+        """While no holder can answer, the first one copies alone, and has the links to itself until it can."""
+
+        async def look() -> None:
+            if any(it < _NEARLY_ALL * last for it in await self._fellows.positions_ahead()):
+                is_open.clear()
+                return
+            is_open.set()
+            if self._lacks_hot_parts:
+                spawn(press())
+
+        async def press() -> None:
+            if all(it < _NEARLY_ALL * last for it in await self._fellows.positions()):
+                await self._fellows.hold_up_repair()
 
         async def wait() -> None:
             try:
                 for _ in range(int(_TURN_SECONDS / _TURN_POLL_SECONDS)):  # One ahead may start late.
-                    _, must_wait = await asyncio.gather(
-                        asyncio.sleep(_TURN_POLL_SECONDS), is_another_copying()
-                    )
-                    is_open.clear() if must_wait else is_open.set()
+                    await asyncio.gather(asyncio.sleep(_TURN_POLL_SECONDS), look())
             finally:
                 is_open.set()
 
         is_open = self._lanes.is_open
         if sum(it.stored.size_bytes for it in downloads) >= _TURN_BYTES and not self._downloads:
-            last = max(extent_of(it.stored).last for it in downloads)
-            if await is_another_copying():
-                is_open.clear()
+            last, self._lacks_hot_parts = max(extent_of(it.stored).last for it in downloads), True
+            await look()
             spawn(wait())
 
     async def _open(self, download: Download) -> bool:
@@ -154,13 +154,13 @@ class Copier:
         now = asyncio.get_running_loop().time
         read_at = now()
 
-        async def take(step: tuple[int, range, Download]) -> None:
+        async def take(step: tuple[Download, int]) -> None:
             nonlocal read_at
-            _, blocks, download = step
+            download, part = step
             pauses = takewhile(lambda _: now() < read_at + _PATIENCE_SECONDS, repeat(_PAUSE_SECONDS))
             try:
                 if self._shard.uses(download.run):
-                    await retry(partial(download.fill, blocks), pauses, Unavailable)
+                    await retry(partial(download.fill, part), pauses, Unavailable)
                     read_at = now()
                 if self._shard.uses(download.run) and download.run.fetch and not download.missing_fraction:
                     download.finish()
@@ -172,8 +172,16 @@ class Copier:
                 self._shard.give_up(download.run)
 
         while downloads := list(self._downloads):
-            steps = sorted(((*step, it) for it in downloads for step in it.steps()), key=lambda it: it[0])
-            await map_limited(take, steps, _BACKGROUND_READS)
+            began, steps = now(), [(it, part) for it in downloads for part in range(it.stored.part_count)]
+            hot = {(it, part): None for it in downloads for part in it.hot_parts()}
+            await map_limited(take, hot, PARTS_AT_ONCE)
+            self._lacks_hot_parts, hot_seconds = False, now() - began
+            await map_limited(take, [it for it in steps if it not in hot], _BACKGROUND_READS)
+            logger.info(
+                "the index copied %d runs of %.1f MB in %.1f s, and their tags in the first %.1f",
+                *(len(downloads), sum(it.stored.size_bytes for it in downloads) / 1e6),
+                *(now() - began, hot_seconds),
+            )
             for each in downloads:
                 self._downloads.remove(each)
                 each.remove()

@@ -3,27 +3,26 @@
 import asyncio
 import logging
 from contextlib import suppress
-from itertools import takewhile
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import answering, folders
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.copying import Copier
+from hedgerow.cluster.indexing.fellows import Fellows
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
-from hedgerow.cluster.indexing.protocol import ARCHIVE, HELD, holders_of
+from hedgerow.cluster.indexing.protocol import ARCHIVE
 from hedgerow.errors import Unavailable
 from hedgerow.index import histories
 from hedgerow.index.feed import Log
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import ALL, Slots
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.util.tasks import spawn
 
 _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 1
 _COPY_SECONDS = 1
 """A shard that is behind looks for stored runs this often."""
-_ASKING_SECONDS = 0.5
 _NEAR_SEGMENTS = 1024
 """A shard that hears of writes, and lacks no more than this, looks for none."""
 
@@ -35,6 +34,7 @@ class Holding:
         self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers, catalog: Catalog
     ) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
+        fellows = Fellows(peers, slots)
         is_sparse, slots = slots == ARCHIVE, slots or ALL
         self.feed = HearingFeed(log, slots, helpers)
         self.shard = Shard(
@@ -47,8 +47,8 @@ class Holding:
             find_runs=self._copy,
         )
         self.answerer = answering.Answerer(self.feed, self.shard)
-        self._peers, self._slots, self._catalog = peers, slots, catalog
-        self._copier = Copier(catalog, slots, self.shard, self.folder, self._positions_ahead)
+        self._slots, self._catalog = slots, catalog
+        self._copier = Copier(catalog, slots, self.shard, self.folder, fellows)
         self._now = asyncio.get_running_loop().time
         self._furthest, self._next_copy = 0, 0.0
         self._may_copy = True
@@ -102,17 +102,6 @@ class Holding:
             with suppress(Unavailable):
                 await self._copier.copy()
             self._next_copy = self._now() + _COPY_SECONDS
-
-    async def _positions_ahead(self) -> list[int]:
-        async def ask(id: str) -> int | None:
-            with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(_ASKING_SECONDS):
-                    return (await HELD.call(self._peers, live.node(id), None)).get(share)
-            return None
-
-        live, share = self._peers.live, folders.slots_of(self.folder.name)
-        ahead = takewhile(live.me.id.__ne__, holders_of(live.map, share))
-        return [it for it in await map_limited(ask, ahead) if it is not None]
 
     async def _pause(self, seconds: float) -> None:
         """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""

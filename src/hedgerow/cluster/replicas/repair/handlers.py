@@ -7,6 +7,7 @@ from itertools import groupby
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.haste import MAKE_WAY, make_way
 from hedgerow.cluster.replicas.repair import messages
 from hedgerow.cluster.replicas.repair.census import list_page
 from hedgerow.cluster.replicas.repair.drops import Drops
@@ -75,6 +76,7 @@ def repair_handlers(disk: Disk, peers: Peers) -> dict[str, Handler]:
         **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
         **messages.LIST.served_by(lambda request: asyncio.to_thread(list_page, disk, request)),
         **messages.MAKE.served_by(Sharer(peers, maker).make),
+        **MAKE_WAY.served_by(lambda _: asyncio.to_thread(make_way, peers.live.me)),
         **messages.GIVE.served_by(give),
         **messages.READ_BACK.served_by(read_back),
         **messages.DROP.served_by(drop),
