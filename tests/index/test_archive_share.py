@@ -10,7 +10,7 @@ from index_world import simulator, store_small_runs
 from msgspec.structs import replace
 
 from hedgerow.cluster.indexing import archive, folders
-from hedgerow.cluster.indexing.protocol import ARCHIVE, holders_of
+from hedgerow.cluster.indexing.protocol import ARCHIVE, POSITION, holders_of
 from hedgerow.collect import epochs
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -148,6 +148,25 @@ def test_holders_that_all_come_back_empty_take_the_stored_runs(simulate, monkeyp
         assert old.is_apart and network.fetches < 50
 
     simulate(story, zones=(1, 1, 1))
+
+
+def test_an_archive_that_stops_shows_in_the_position_and_gets_a_stand_in(simulate):
+    async def fail(*_):
+        raise Unavailable("it is stuck")
+
+    async def story(network):
+        network.ward()
+        await (old := Archive(network)).add()
+        await asyncio.sleep(10)
+        name, *_ = holders = network.map.index[0].holders
+        network.servers[name]._holdings[ARCHIVE].feed.entries = fail
+        await asyncio.sleep(2)
+        await old.add()
+        await asyncio.sleep(45)
+        assert [await POSITION.call(network, network.node(it), None) for it in holders] == [1, 2, 2]
+        assert len(network.map.index[0].holders) == 4
+
+    simulate(story, zones=(1, 1, 1, 1))
 
 
 def test_no_other_share_takes_a_run_of_the_archive(simulate, monkeypatch):

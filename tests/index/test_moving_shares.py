@@ -166,6 +166,23 @@ def test_an_index_that_stops_on_a_living_machine_gets_a_stand_in(simulate):
     simulate(story, zones=[1] * 4)
 
 
+def test_holders_that_can_be_called_but_cannot_call_out_are_replaced_in_seconds(simulate):
+    async def fail(*_):
+        raise Unavailable("it cannot call out")
+
+    async def story(network):
+        _, front = await begin(network)
+        await asyncio.sleep(30)
+        network.patience = 60
+        for name in network.map.index[0].holders:
+            network.stale.add(name)
+            network.holding(name).feed.entries = fail
+        await network.work([front], 3)
+        assert 1 < network.slowest < 5
+
+    simulate(story, zones=[1] * 7)
+
+
 def test_a_large_cluster_has_more_than_five_shares_only_once_memory_is_short(simulate):
     async def story(network):
         _, front = await begin(network)

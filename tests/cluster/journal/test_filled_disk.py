@@ -1,11 +1,17 @@
 """A collection can free a disk that another program has filled only if the journal on it still takes writes."""
 
+import asyncio
 import errno
 import os
 import subprocess
 import sys
 
 import pytest
+
+from hedgerow.cluster.journal import disk as disks
+from hedgerow.cluster.journal.consensus import files
+from hedgerow.cluster.journal.consensus.member import Member
+from hedgerow.storage.refs import Entry
 
 WRITE = """
 import subprocess, sys
@@ -47,3 +53,36 @@ def test_a_journal_takes_writes_on_a_disk_with_no_block_free(tmp_path):
         pytest.skip("needs the right to mount")
     assert done.returncode != errno.ENOSPC
     done.check_returncode()
+
+
+@pytest.mark.parametrize("fitting", [0, 1], ids=["no room at all", "room for small files"])
+@pytest.mark.parametrize("is_damaged", [True, False])
+def test_only_a_member_that_counts_for_nothing_waits_for_room(tmp_path, monkeypatch, is_damaged, fitting):
+    def publish(path, *rest, real=files._publish):
+        if len(refused) < 3 and (path.name.startswith("checkpoint") or not fitting):
+            refused.append(path)
+            raise files.NoRoom
+        return real(path, *rest)
+
+    def end():
+        raise EOFError
+
+    async def main():
+        member = Member("a", ("a", "b", "c"), 1, (own := files.Files(folder)).load(), None)
+        disk = disks.Disk(own, member, lambda _: None, lambda: None)
+        disk._needs_repair = True
+        disk.write(disk._empty_write())
+        disk._jobs.put(end)
+        await disk.failure
+
+    files.found(folder := tmp_path / "journal", [("key", Entry(b"value", 1))])
+    if is_damaged:
+        next(folder.glob("batches-*")).write_bytes(b"damaged")
+    refused = []
+    monkeypatch.setattr(files, "_publish", publish)
+    monkeypatch.setattr(disks, "_RETRY_SECONDS", 0)
+    with pytest.raises(EOFError if is_damaged else files.NoRoom):
+        asyncio.run(main())
+    again = files.Files(folder)
+    assert again.load().rows == {"key": (b"value", 1)} and not again.damage
+    again.close()

@@ -8,11 +8,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
-from hedgerow.cluster.indexing import archive, folders, protocol
+from hedgerow.cluster.indexing import archive, folders, health, protocol
 from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.helping import Helpers
@@ -27,12 +28,16 @@ from hedgerow.util.tasks import side_by_side, spawn
 T = TypeVar("T")
 Asked = TypeVar("Asked", protocol.Questions, protocol.Crowd)
 
+_CALLING_SECONDS = 0.7
+"""Within a round of the warden's."""
+
 
 class ShardServer:
     def __init__(self, peers: Peers, history: str, incarnation: str, log: Log, catalog: Catalog) -> None:
         self._peers, self._live = peers, peers.live
         self._history, self._incarnation = history, incarnation
         self._log, self._helpers, self._catalog = log, Helpers(peers, incarnation, log), catalog
+        self._is_archive_apart = False
         self._holdings = {slots: self._open(slots) for slots in self._given() - {ARCHIVE}}
         folders.remove(
             self._live.me, but=[folders.path_of(self._live.me, history, it) for it in self._given()]
@@ -44,7 +49,9 @@ class ShardServer:
             **protocol.CROWD.served_by(partial(self._answer, Answerer.crowd)),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
-            **protocol.POSITION.served_by(self._position),
+            **protocol.POSITION.served_by(lambda _: self._least(Holding.watch)),
+            **health.REACHED.served_by(lambda _: self._least(attrgetter("shard.position"))),
+            **health.CALLS_OUT.served_by(self._calls_out),
             **protocol.HELD.served_by(self._held),
         }
 
@@ -66,10 +73,14 @@ class ShardServer:
             self._holdings[slots] = self._holdings.get(slots) or self._open(slots)
             await self._holdings[slots].follow()
 
+        async def take_over() -> None:
+            await archive.take_over(self._catalog)
+            self._is_archive_apart = True
+
         async def act(is_given: bool) -> None:
             if is_given and slots == ARCHIVE:
                 await archive.wait_for_archive(self._catalog.refs)
-                await side_by_side(follow(), archive.take_over(self._catalog))
+                await side_by_side(follow(), take_over())
             elif is_given:
                 await follow()
             elif slots in self._holdings:
@@ -110,9 +121,18 @@ class ShardServer:
         if holding := self._holdings.get(announced.slots):
             holding.feed.hear(announced.claims)
 
-    async def _position(self, _: None) -> int | None:
-        owed = [it.slots for it in self._live.map.index if self._live.me.id in it.holders]
-        return min((it.watch() if (it := self._holdings.get(slots)) else 0 for slots in owed), default=None)
+    async def _least(self, position: Callable[[Holding], int]) -> int | None:
+        """Among the shares for which it answers. The archive's is asked nothing until it has taken over."""
+        shares = self._live.map.index
+        shares += protocol.archive_shares(shares) if self._is_archive_apart else ()
+        owed = [self._holdings.get(it.slots) for it in shares if self._live.me.id in it.holders]
+        return min((position(it) if it else 0 for it in owed), default=None)
+
+    async def _calls_out(self, _: None) -> bool:
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_CALLING_SECONDS):
+                return bool(await self._live.fresh())
+        return False
 
     async def _held(self, _: None) -> dict[Slots, int]:
         return {slots: it.position for slots, it in self._holdings.items()}

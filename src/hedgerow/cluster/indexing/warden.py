@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing.protocol import CRAMPED, HELD, IS_MARKED
+from hedgerow.cluster.indexing.health import CALLS_OUT
+from hedgerow.cluster.indexing.protocol import ARCHIVE, CRAMPED, HELD, IS_MARKED
 from hedgerow.cluster.map import changes, shares
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
@@ -40,6 +41,7 @@ class _Watched:
     positions: dict[Slots, int] = field(default_factory=dict)
     cramped: list[Slots] = field(default_factory=list)
     silent_rounds: int = 0
+    """In which it did not answer, or was stuck and said that it cannot call out."""
     stuck_rounds: int = 0
     steady_rounds: int = _STEADY_ROUNDS
     is_given_up: bool = False
@@ -48,6 +50,13 @@ class _Watched:
     @property
     def is_absent(self) -> bool:
         return self.is_given_up or self.silent_rounds >= _SILENT_ROUNDS or self.stuck_rounds >= _STUCK_ROUNDS
+
+    def has(self, slots: Slots, end: int) -> bool:
+        return all(self.positions.get(it, -1) >= end for it in self.with_archive(slots))
+
+    def with_archive(self, slots: Slots) -> list[Slots]:
+        """The archive's share, once there is one, goes where slot 0 does."""
+        return [slots, ARCHIVE] if slots & 1 and ARCHIVE in self.positions else [slots]
 
 
 class Warden:
@@ -102,9 +111,7 @@ class Warden:
         )
         if 2 * sum(id in fitness.absent for id in old.voters) > len(old.voters):
             return  # The journal has a quorum, so the trouble is here.
-        new = shares.stepped(
-            old, fitness, lambda id, slots: watched[id].positions.get(slots, -1) >= self._ends[0]
-        )
+        new = shares.stepped(old, fitness, lambda id, slots: watched[id].has(slots, self._ends[0]))
         if new != (old.index, old.next_index) and await self._live.commit(changes.with_index(old, *new)):
             logger.info("the index is on %s", _described(self._live.map))
 
@@ -115,8 +122,13 @@ class Warden:
         return max((min((silences.get(id, 0) for id in it.holders), default=0) for it in shares), default=0)
 
     async def _watch(self, node: Node, it: _Watched) -> None:
+        def is_standing_before(end: int) -> bool:
+            owed = [share.slots for share in self._live.map.index if node.id in share.holders]
+            shares = [each for slots in owed for each in it.with_archive(slots)]
+            return any(before.get(slots, 0) == it.positions.get(slots, 0) < end for slots in shares)
+
         before, it.positions = it.positions, {}
-        it.silent_rounds += 1
+        silent_rounds = it.silent_rounds = it.silent_rounds + 1
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_ROUND_SECONDS):
                 it.is_marked, it.silent_rounds = await IS_MARKED.call(self._peers, node, None), 0
@@ -124,11 +136,12 @@ class Warden:
                     it.positions = await HELD.call(self._peers, node, None)
                     if not self._rounds % _SIZING_ROUNDS:
                         spawn(self._size(node, it))
+                    if is_standing_before(self._ends[-1]) and not await CALLS_OUT.call(
+                        self._peers, node, None
+                    ):
+                        it.silent_rounds = silent_rounds
         # One that is still copying shows no position until it has every slot.
-        owed = [share.slots for share in self._live.map.index if node.id in share.holders]
-        is_stuck = (node.index and not it.positions) or any(
-            before.get(slots, 0) == it.positions.get(slots, 0) < self._ends[0] for slots in owed
-        )
+        is_stuck = (node.index and not it.positions) or is_standing_before(self._ends[0])
         it.stuck_rounds = it.stuck_rounds + 1 if is_stuck else 0
         it.is_given_up &= it.silent_rounds > 0
 

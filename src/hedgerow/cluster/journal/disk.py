@@ -4,9 +4,11 @@ import asyncio
 import logging
 import queue
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from typing import TypeAlias
 
 from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
@@ -24,7 +26,8 @@ _REFRESH_SECONDS = 60
 _REFRESH_BYTES_A_SECOND = 64 << 10
 """It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
 _INSPECT_TICKS = 10
-_RETRY_TICKS = round(5 / TICK_SECONDS)
+_RETRY_SECONDS = 5
+_RETRY_TICKS = round(_RETRY_SECONDS / TICK_SECONDS)
 
 _Job: TypeAlias = Write | Callable[[], None]
 
@@ -69,9 +72,8 @@ class Disk:
             standing, position, batches = self._state()
             snapshot = write.snapshot
             rows = snapshot.state if snapshot and snapshot.position == position else self._member.table.rows()
-            self._jobs.put(
-                partial(self._files.replace_all, standing, position, rows, batches, *self._descent())
-            )
+            replace = partial(self._files.replace_all, standing, position, rows, batches, *self._descent())
+            self._jobs.put(partial(_with_room, standing, replace))
             write = Write(None, write.standing, [], write.committed, write.letters)
         if (replica := self._member.replica).has_found_a_loss:
             replica.has_found_a_loss = False
@@ -158,7 +160,7 @@ class Disk:
     def _write(self, writes: list[Write]) -> None:
         if not writes:
             return
-        self._files.write(writes)
+        _with_room(writes[0].standing, partial(self._files.write, writes))
         self._reached(writes)
         if letters := [letter for write in writes for letter in write.letters]:
             if self._joining and any(isinstance(it, Synced) and it.is_welcome for _, it in letters):
@@ -191,3 +193,16 @@ class Disk:
         if not self._files.damage and not self._files.are_in_place():
             self._files.damage = "its files were deleted or changed"
             self._are_files_lost = True
+
+
+def _with_room(standing: Standing, write: Callable[[], None]) -> None:
+    """A member that is not sound counts for nothing, so it can wait until new files fit. Any other must end at once."""
+    for tries in count():
+        try:
+            return write()
+        except NoRoom:
+            if standing.is_sound:
+                raise
+            if not tries:
+                logger.warning("the journal must write its files again, and waits for room on its disk")
+            time.sleep(_RETRY_SECONDS)
