@@ -19,13 +19,15 @@ from hedgerow.cluster.settings import config
 from hedgerow.errors import Unavailable
 
 
-def surveyed(monkeypatch, positions, logged=900):
+def surveyed(monkeypatch, positions, logged=900, reached=0):
     """The status of three nodes that each hold an index, given the positions that the last one reports."""
     answers = {"a": repeat(900), "b": repeat(900), "c": positions}
     text = "".join(f'[[nodes]]\nhost = "{name}"\nindex = true\n' for name in answers)
     cluster = config.parse(text, Path("/"))
 
-    async def call(node, role, *_):
+    async def call(node, role, method, _):
+        if method == "reached":
+            return msgpack.encode(reached)
         if role == "home":
             return msgpack.encode({})
         if role != "index" or (position := next(answers[node.name])) is None:
@@ -66,6 +68,10 @@ def test_an_index_that_is_a_moment_behind_is_up(monkeypatch):
 
 def test_indexes_that_all_lag_alike_after_a_restart_are_not_up(monkeypatch):
     assert surveyed(monkeypatch, repeat(900), logged=5000) == (["indexing"] * 3, -2)
+
+
+def test_none_has_failed_while_indexes_answer_from_runs_that_they_have_yet_to_copy(monkeypatch):
+    assert surveyed(monkeypatch, repeat(900), logged=5000, reached=5000) == (["indexing"] * 3, 0)
 
 
 def test_too_many_have_failed_while_a_share_has_no_holder():

@@ -10,6 +10,7 @@ import msgspec
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.indexing.health import REACHED
 from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.map import changes
@@ -75,6 +76,8 @@ class NodeReport(msgspec.Struct):
     index_position: int | None = None
     indexing: bool | None = None
     """Its index does not answer, or is well behind the log."""
+    index_answers: bool | None = None
+    """It may do so while it is indexing, from stored runs that it has yet to copy."""
     queues: dict[str, int] | None = None
     cannot_reach: list[str] = []
     """The ports of other nodes that answer the node which asks, but not this one."""
@@ -315,6 +318,11 @@ class Survey:
                     await asyncio.sleep(_INDEX_POLL_SECONDS)
                     report.index_position = await self._position(node)
         report.indexing = report.index_position is None or report.index_position < newest
+        report.index_answers = not report.indexing
+        if report.indexing and report.index_position is not None:
+            report.index_answers = (
+                await _answer(lambda: REACHED.call(self._peers, node, None)) or 0
+            ) >= newest
 
     async def _judge_reach(self, node: Node, report: NodeReport, ports: Ports) -> None:
         if not report.up or "home" in report.stopped:
@@ -374,15 +382,22 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
         at_risk = failed | {unit for unit, it in found if it.zone in cut_off}
         return borne - max(len(failed), min(len(at_risk), borne))
 
+    def cannot_answer(it: NodeReport) -> bool:
+        return bool(it.indexing and not it.index_answers)
+
+    holders = {id for it in map.index for id in it.holders}
     cut_off = {it.zone for it in reports.values() if it.cannot_reach and it.membership != "joining"}
     spare = min(
         *(left(it.f, it.machines, lambda it: it.is_repairing() or it.full) for it in map.layouts),
         left(spare_takers(map.layout, map.layout.width), map.layout.machines, lambda it: it.full),
-        left(map.f, {id for it in map.index for id in it.holders}, lambda it: it.indexing),
+        left(map.f, holders, cannot_answer),
+        max(left(map.f, holders, lambda it: it.indexing), 0),
         left(spare_voters(len(map.voters)), map.voters, lambda it: not it.refs_serving, by_zone=False),
     )
-    if any(all(reports[id].is_failed() or reports[id].indexing for id in it.holders) for it in map.index):
-        spare = min(spare, -1)
+    for share in map.index:
+        if all(reports[id].is_failed() or reports[id].indexing for id in share.holders):
+            is_lost = all(reports[id].is_failed() or cannot_answer(reports[id]) for id in share.holders)
+            spare = min(spare, -1 if is_lost else 0)
     is_in_doubt = _is_harmed(list(reports.values())) or any(it.same_file is False for it in reports.values())
     is_in_doubt |= any(reports[it.id].up for it in map.witnesses())
     return min(spare, 0) if is_in_doubt else spare
