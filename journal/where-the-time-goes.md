@@ -109,6 +109,10 @@ Fronts took 20.1 cores, `blobs` 12.7, the index 12.4, keepers 2.9, the journal 2
 **The same loss of six machines,** with 1.1 billion rows: a resubmission after 7 s, a branch after 10, a scan after 11, **a look-up after 44 and a cycle after 48.** So reading a run's object whole gained nothing.
 Each empty machine now refilled at about 100 MB/s. Every answer was right; `check` was not run, and neither was a load.
 
+## Profiles on separate machines (`ee78741f`)
+
+**The questions.** Which functions, the kernel's included, make holders three times dearer on separate machines than in memory? And what do the new holders of the index wait for in their 44 s? Neither shows on one machine, which has no links and one disk.
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
