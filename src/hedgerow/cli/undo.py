@@ -28,25 +28,28 @@ def _commit_options(command: Callback) -> Callback:
 @click.argument("ids", metavar="ID...", nargs=-1)
 @_from_option
 @_ids_file_option
+@click.option("--where", metavar="FILTER", help="Remove the rows that pass, such as \"speaker == 's17'\".")
 @_commit_options
 def remove(
     store: Store,
     ids: tuple[str, ...],
     branch: str,
     ids_file: TextIO | None,
+    where: str | None,
     message: str,
     op_id: str | None,
     as_json: bool,
 ) -> None:
     """Take samples off a branch, with their keys. Earlier commits and pins keep them."""
-    if not ids and ids_file is None:
-        raise click.UsageError("name the samples to remove, or give --ids-file")
-    commit = with_ids(
-        ids,
-        ids_file,
-        partial(_has_had, store, branch),
-        lambda chosen: Branch(store, branch).remove(chosen or (), op_id, message=message),
-    )
+    if bool(ids or ids_file) == (where is not None):
+        raise click.UsageError("name the samples to remove, or give --ids-file, or else give --where")
+    take_away = partial(Branch(store, branch).remove, op_id=op_id, message=message)
+    if where is None:
+        commit = with_ids(
+            ids, ids_file, partial(_has_had, store, branch), lambda chosen: take_away(chosen or ())
+        )
+    else:
+        commit = take_away(where=where)
     _echo(f"Removed from {exact(branch)}", commit, as_json)
 
 

@@ -424,9 +424,22 @@ class Branch:
         policy: Literal["attach", "replace"] = "replace" if _flag("replace", replace) else "attach"
         return self._write(messages.Attach(self.name, producer, policy, **signed(op_id, message)), data)
 
-    def remove(self, ids: Iterable[str], op_id: str | None = None, *, message: str | None = None) -> Commit:
-        """Withdraw rows, with their keys. No import, and no merge of work that did not know, brings them back."""
-        return self._write(messages.Remove(self.name, **signed(op_id, message)), id_table(in_order(ids)))
+    def remove(
+        self,
+        ids: Iterable[str] | None = None,
+        op_id: str | None = None,
+        *,
+        where: "Where | None" = None,
+        message: str | None = None,
+    ) -> Commit:
+        """Withdraw these rows, or those that pass, with their keys. No work that did not know brings them back."""
+        if ids is not None and where is None:
+            return self._write(messages.Remove(self.name, **signed(op_id, message)), id_table(in_order(ids)))
+        if ids is not None or where is None:
+            raise InvalidInput("remove takes either ids or where")
+        request = messages.RemoveWhere(self.name, parse(where).encode(), **signed(op_id, message))
+        commit: Commit = self.store.session.operate(request)
+        return commit
 
     def detach(
         self,

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 from hedgerow.format.claims import Mask
 from hedgerow.values import storage_type
 
+MAX_LOCATED = 1 << 17
+"""A filter that names no more ids than this has them looked up, and needs no spans."""
 SPAN_ROWS = 1 << 18
 WIDE_SPAN_ROWS = 1 << 12
 

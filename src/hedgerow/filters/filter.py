@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.filters import fitting, steps, terms
-from hedgerow.filters.bits import SPAN_ROWS, WIDE_SPAN_ROWS, are_narrow
+from hedgerow.filters.bits import MAX_LOCATED, SPAN_ROWS, WIDE_SPAN_ROWS, are_narrow
 from hedgerow.filters.text import parse_where
 from hedgerow.format.claims import Mask
 from hedgerow.util.caching import cached_property
@@ -48,8 +48,9 @@ class Filter:
 
     @cached_property
     def ids(self) -> pa.Array | None:
-        """If it names ids, those that may pass."""
-        return terms.possible_ids(self._terms)
+        """If it names ids, and few enough to look up, those that may pass."""
+        ids = terms.possible_ids(self._terms)
+        return ids if ids is not None and len(ids) <= MAX_LOCATED else None
 
     def with_columns(self, column: Callable[[list[str]], pc.Expression]) -> pc.Expression:
         """Its expression, with what `column` gives for the path of each column."""

@@ -13,16 +13,27 @@ from pyarrow import types
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.filters import comparisons, decimals, steps
+from hedgerow.filters import buckets, comparisons, decimals, steps
 from hedgerow.filters.comparisons import MIRRORED, Clash, call
 from hedgerow.filters.cost import Cost, pattern_size
 from hedgerow.filters.terms import Call, Term
 
-_TESTS = {*MIRRORED, *steps.MATCHING, "is_in", "is_null", "is_valid", "is_nan", "is_finite", "is_inf"}
+_TESTS = {
+    *MIRRORED,
+    *steps.MATCHING,
+    buckets.FUNCTION,
+    "is_in",
+    "is_null",
+    "is_valid",
+    "is_nan",
+    "is_finite",
+    "is_inf",
+}
 _ARITHMETIC = {name + end for name in ("add", "subtract", "multiply", "divide") for end in ("", "_checked")}
 _GLANCES = {"is_null", "is_valid", "binary_length", "list_value_length"}
 """These do not read through a value."""
 _MOST_REPEATS = 16
+_CALLS_A_BUCKET = 8
 _ONE_ROW = pa.table({"": [0]})
 _HOW_TO_NAME = "Write a column without quotes, as in \"split != 'test'\", or as field('asr-v1/text')"
 
@@ -112,7 +123,7 @@ def _plain(array: pa.Array) -> pa.Array:
 
 
 def _charge(cost: Cost, term: Call, operands: list[_Operand]) -> None:
-    cost.calls += 1
+    cost.calls += _CALLS_A_BUCKET if term.function == buckets.FUNCTION else 1
     cost.constant_bytes += sum(each.value.nbytes for each in operands if each.value is not None)
     if term.function not in _GLANCES:
         cost.passes += any(_is_long(each.type) for each in operands)
@@ -140,6 +151,8 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
         decimals.require_usual_scale(each.type)
     if name == "cast" and term.options:
         operands = [_castable(operands[0], term.options["to_type"].type)]
+    if name == buckets.FUNCTION:
+        return _bucket(*operands)
     column = varying[0].column if varying else None
     if len(varying) == 1 and (test := _test(term, operands, varying[0])) is not None:
         return _Operand(test, pa.bool_(), column, repeats=varying[0].repeats)
@@ -167,6 +180,12 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
     stand_ins = [pc.field(at) if each.value is None else each.expression for at, each in enumerate(operands)]
     type = evaluate(over(stand_ins), empty if operands else _ONE_ROW, about).type
     return _Operand(expression, type, column, is_copy=_is_long(type), repeats=repeats)
+
+
+def _bucket(hashed: _Operand, *numbers: _Operand) -> _Operand:
+    n, seed = (None if each.value is None else each.value[0].as_py() for each in numbers)
+    expression = buckets.of(buckets.as_bytes(hashed.expression, hashed.type, str(hashed)), n, seed)
+    return _Operand(expression, pa.int64(), hashed.column, repeats=hashed.repeats)
 
 
 def _castable(operand: _Operand, type: pa.DataType) -> _Operand:

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
+from hedgerow.filters import buckets
 from hedgerow.filters.comparisons import BINARIES, UNKNOWN, call, whole
 from hedgerow.values import as_decimal
 
@@ -28,7 +29,7 @@ MATCHING = "starts_with", "ends_with", "match_substring", "match_substring_regex
 FUNCTIONS: dict[str, Any] = (
     dict.fromkeys(_PLAIN.split())
     | dict.fromkeys(MATCHING, pc.MatchSubstringOptions)
-    | {"is_null": pc.NullOptions, "if_else": None}
+    | {"is_null": pc.NullOptions, "if_else": None, buckets.FUNCTION: None}
 )
 """Each with the class of its options."""
 
@@ -127,7 +128,8 @@ def decode(encoded: bytes) -> pc.Expression:
                 case Call(name, options):
                     if name not in FUNCTIONS:
                         raise ValueError(f"it calls {name!r:.80}")
-                    operands = [stack.pop() for _ in range(pc.get_function(name).arity)][::-1]
+                    arity = buckets.ARITY if name == buckets.FUNCTION else pc.get_function(name).arity
+                    operands = [stack.pop() for _ in range(arity)][::-1]
                     chosen = FUNCTIONS[name](**options) if FUNCTIONS[name] or options else None
                     if name == "if_else" and not operands[2].equals(UNKNOWN):
                         raise ValueError("it calls 'if_else'")  # It could copy a constant for each row.

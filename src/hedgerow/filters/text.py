@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
+from hedgerow.filters import buckets
 from hedgerow.filters.steps import MAX_STEPS
 
 MAX_CHARACTERS = 1 << 17
@@ -108,6 +109,8 @@ def _copies(node: ast.AST) -> int:
         return (1 + repeats) * max(map(_copies, [node.left, *node.comparators]))
     if isinstance(node, ast.BoolOp):
         return max(map(_copies, node.values))
+    if isinstance(node, ast.Call):
+        return max(map(_copies, [*node.args, *(each.value for each in node.keywords)]), default=1)
     return _copies(node.operand) if isinstance(node, ast.UnaryOp) else 1
 
 
@@ -115,6 +118,8 @@ def _expression(node: ast.expr) -> pc.Expression:
     match node:
         case ast.Name(name) | ast.Call(ast.Name("field"), [ast.Constant(str(name))], []):
             return pc.field(name)
+        case ast.Call(ast.Name("bucket"), given, named):
+            return _bucket(*given, **{str(each.arg): each.value for each in named})
         case ast.BoolOp(op, parts):
             return reduce(_OPERATORS[type(op)], map(_expression, parts))
         case ast.UnaryOp(ast.Not(), operand):
@@ -124,12 +129,18 @@ def _expression(node: ast.expr) -> pc.Expression:
     return _value(node)
 
 
+def _bucket(column: ast.expr, n: ast.expr, seed: ast.expr | None = None) -> pc.Expression:
+    return buckets.of(_expression(column), _literal(n), _literal(seed) if seed else 0)
+
+
 def _comparison(left: ast.expr, op: ast.cmpop, right: ast.expr) -> pc.Expression:
     match op, right:
         case ast.Is() | ast.IsNot(), ast.Constant(None):
             found = _expression(left).is_null()
         case ast.In() | ast.NotIn(), ast.List() | ast.Tuple():
             found = _membership(_expression(left), _literal(right))
+        case ast.In() | ast.NotIn(), _ if isinstance(left, ast.Constant) and isinstance(left.value, str):
+            found = pc.match_substring(_expression(right), left.value)
         case _ if type(op) in _OPERATORS:
             return _OPERATORS[type(op)](_expression(left), _expression(right))
         case _:

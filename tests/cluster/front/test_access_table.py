@@ -15,6 +15,7 @@ from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
 from hedgerow.client.uploads import as_part
 from hedgerow.enrich import protocol
+from hedgerow.filters import parse
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
 from hedgerow.service import changes, handlers, links, messages, questions, registry, tokens, uploads  # noqa: F401
@@ -185,6 +186,12 @@ CHANGES = {
     "fill": (lambda t: op(messages.Attach, t.name, "p", "fill"), NEW_VALUE, P_WRITERS, P_WRITERS),
     "fill what was detached": (fill_detached, OTHER_VALUE, P_WRITERS, P_WRITERS),
     "remove": (lambda t: op(messages.Remove, t.name), IDS, WRITERS, NOBODY),
+    "remove by a filter": (
+        lambda t: op(messages.RemoveWhere, t.name, parse("id is not None").encode()),
+        None,
+        WRITERS,
+        NOBODY,
+    ),
     "detach": (lambda t: op(messages.Detach, t.name, "p", None, False), IDS, P_WRITERS, NOBODY),
     "revert": (lambda t: op(messages.Revert, t.head, t.name), None, WRITERS, P_REPLACERS),
     "revert a merge of values": (revert_of_merge(adding), None, WRITERS, P_REPLACERS),

@@ -14,7 +14,7 @@ from hedgerow.filters import bits
 from hedgerow.format.claims import I64, Mask
 from hedgerow.service import messages
 from hedgerow.service.links import ListPlaces
-from hedgerow.service.questions import MAX_LOCATED, Locate, Passes
+from hedgerow.service.questions import Locate, Passes
 
 if TYPE_CHECKING:
     from hedgerow.filters.filter import Filter
@@ -149,6 +149,6 @@ Passed: TypeAlias = Listed | Spans
 def passed(source: Source, filter: "Filter", schema: pa.Schema) -> Passed:
     """It reads nothing yet."""
     filter.check(schema)
-    if filter.ids is not None and len(filter.ids) <= MAX_LOCATED:
+    if filter.ids is not None:
         return Listed(source, filter, filter.ids)
     return Spans(source, filter, filter.span_rows(schema))

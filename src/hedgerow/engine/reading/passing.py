@@ -9,6 +9,7 @@ import pyarrow as pa
 from blake3 import blake3
 
 from hedgerow import values
+from hedgerow.api.limits import MAX_READ_ROWS
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.coordination import turns
 from hedgerow.engine.coordination.answers import Part
@@ -24,9 +25,10 @@ from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
 from hedgerow.format.links import LINK
 from hedgerow.format.states import MASKED, ROWS
-from hedgerow.util.tasks import offload
+from hedgerow.util.tasks import map_limited, offload
 
 _READ_BYTES = 32 << 20
+_SPANS_AT_ONCE = 8
 _MEANING = 3
 """Raise it whenever a filter comes to keep other rows, since a folder keeps answers from one release to the next."""
 _decode = lru_cache(4)(Filter.decode)
@@ -53,6 +55,21 @@ class Passing:
         part = await self._engine.answers.part(self.name, number, self.work)
         return bits.decode(part.data, len(self._rows(number)))
 
+    async def positions(self) -> AsyncIterator[I64]:
+        """Of all the rows that pass, in order, some at a time. If the filter names ids, it reads no other row."""
+        await self.check()
+        engine, version, filter = self._engine, self._version, self._filter
+        if filter.ids is not None:
+            named = await locate(engine, version, filter.ids)
+            async for table in rows_at(engine, version, named, filter.columns):
+                _require_stored(table)
+                yield named[: len(table)][await asyncio.to_thread(filter.mask, table)]
+                named = named[len(table) :]
+            return
+        for first in range(0, self.parts, _SPANS_AT_ONCE):
+            masks = await map_limited(self.mask, range(self.parts)[first:][:_SPANS_AT_ONCE])
+            yield np.flatnonzero(np.concatenate(masks)) + first * self._span
+
     async def work(self, number: int) -> Part:
         await self.check()
         rows, turn = self._rows(number), turns.current.get()
@@ -77,11 +94,7 @@ class Passing:
                 table = await reads.read(engine, version, wanted, columns)
             except InvalidInput:  # Larger than they seemed.
                 table = await reads.at_positions(engine, version, np.arange(start, stop), columns)
-            if LINK in table.column_names:
-                raise InvalidInput(
-                    "the store cannot test 'payload' where it is linked: filter on another column, "
-                    "such as 'import/duration', or first run `hedgerow link absorb`"
-                )
+            _require_stored(table)
             if await asyncio.to_thread(self._filter.has_long_steps, table) and turn.move_aside():
                 return
             masks, left = self._filter.masks(table), len(table)
@@ -95,6 +108,22 @@ class Passing:
 
     def _rows(self, number: int) -> range:
         return range(self._version.manifest.rows)[number * self._span :][: self._span]
+
+
+def _require_stored(table: pa.Table) -> None:
+    if LINK in table.column_names:
+        raise InvalidInput(
+            "the store cannot test 'payload' where it is linked: filter on another column, "
+            "such as 'import/duration', or first run `hedgerow link absorb`"
+        )
+
+
+async def rows_at(
+    engine: Engine, version: Version, positions: I64, columns: list[str]
+) -> AsyncIterator[pa.Table]:
+    while len(positions):
+        yield (table := await reads.at_positions(engine, version, positions[:MAX_READ_ROWS], columns))
+        positions = positions[len(table) :]
 
 
 async def sift(

@@ -31,10 +31,11 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.notes import detach_notes, old_undos, revert_screen, reverted
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.reading.passing import Passing, rows_at
 from hedgerow.engine.rules.rulings import are_equal
 from hedgerow.engine.undoing import whole_commits
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claim_ids, claimed_addresses, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
@@ -49,16 +50,40 @@ async def remove(
 ) -> Commit:
     draft = await Draft.begin(attempt, branch)
     draft.is_copied = is_copied
-    ids = intake.table["id"]
+    await _take_away(draft, intake.table["id"], intake.claims, withdraws)
+    await moves.count(draft)
+    return await draft.land(f"the removal from {branch!r}")
+
+
+async def remove_where(attempt: Attempt, branch: str, where: bytes) -> Commit:
+    """Withdraw the rows that pass at the head that the draft begins from."""
+    draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    passing = await Passing.of(engine, attempt.branch(branch)[0].head, draft.target, where)
+    found: list[pa.Array] = []
+
+    async def take_away() -> None:
+        ids = pa.chunked_array(found, pa.string())
+        found.clear()
+        await _take_away(draft, ids, claim_ids(engine.store.secret, ids.combine_chunks()), withdraws=True)
+
+    async for positions in passing.positions():
+        async for table in rows_at(engine, draft.target, positions, ["id"]):
+            found += table["id"].chunks
+            if sum(map(len, found)) >= MAX_ROWS:
+                await take_away()
+    await take_away()
+    await moves.count(draft)
+    return await draft.land(f"the removal from {branch!r}")
+
+
+async def _take_away(draft: Draft, ids: pa.ChunkedArray, all_claims: Claims, withdraws: bool) -> None:
     for start in range(0, len(ids), MAX_ROWS):
-        claims = intake.claims.take(slice(start, start + MAX_ROWS))
+        claims = all_claims.take(slice(start, start + MAX_ROWS))
         matches, count = await lookup.probe(draft.engine, draft.target, claims), len(claims.keys)
         ours = await lookup.find(draft.target, matches, count)
         lookup.require(ids[start:], ours.rows | ours.revisions)
         offer = rows.Offer(claims, Found(*np.zeros((2, count), np.int64)))
         await rows.join(draft, offer, "withdraw" if withdraws else "undo", matches)
-    await moves.count(draft)
-    return await draft.land(f"the removal from {branch!r}")
 
 
 async def detach(

@@ -49,18 +49,19 @@ def intent_of(
     )
 
 
+async def _filtered_intent(permit: Permit, request: messages.CreateRef | messages.RemoveWhere) -> Intent:
+    ordered = replace(request, where=await offload(len(request.where), steps.in_order, request.where))
+    return replace(intent_of(permit, request), request=fingerprint(ordered, ""))
+
+
 @handler
 async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef) -> Outcome:
     if request.where and (request.kind != "pin" or request.source is None):
         raise InvalidInput("only a pin of a source takes a filter")
     names = [request.name] if request.source is None else [request.name, request.source]
-    intent = intent_of(permit, request)
-    if request.where:
-        ordered = replace(request, where=await offload(len(request.where), steps.in_order, request.where))
-        intent = replace(intent, request=fingerprint(ordered, ""))
     return await perform(
         engine,
-        intent,
+        await _filtered_intent(permit, request) if request.where else intent_of(permit, request),
         names,
         lambda attempt: naming.create(
             attempt,
@@ -171,6 +172,16 @@ async def remove(engine: Engine, permit: Permit, request: messages.Remove, data:
         intent_of(permit, request, intake.digest),
         [request.branch],
         lambda attempt: undo.remove(attempt, request.branch, intake, request.withdraws, request.is_copied),
+    )
+
+
+@handler
+async def remove_where(engine: Engine, permit: Permit, request: messages.RemoveWhere) -> Outcome:
+    return await perform(
+        engine,
+        await _filtered_intent(permit, request),
+        [request.branch],
+        lambda attempt: undo.remove_where(attempt, request.branch, request.where),
     )
 
 
