@@ -10,12 +10,14 @@ from msgspec.structs import replace
 from hedgerow.api.release import RELEASE, VERSIONS
 from hedgerow.cluster import upgrades
 from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.journal import segments
 from hedgerow.cluster.map import changes, record
 from hedgerow.cluster.map.first import first_map
 from hedgerow.cluster.map.record import Map, Share, WrongVersion
 from hedgerow.cluster.node.status import NodeReport
 from hedgerow.cluster.settings import setup
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.format.records import LogPart
 from hedgerow.service import messages, wire
 
 RECORD = ".venv/bin/python tests/compatibility/message_list.py"
@@ -98,3 +100,8 @@ def test_finalize_needs_every_node_on_the_release_and_ready(map, later, figures,
     upgrades.require_ready(map, reports)
     with pytest.raises(error, match=said):
         upgrades.require_ready(map, [*reports[:2], NodeReport("c", **well | figures)])
+
+
+@pytest.mark.parametrize("part", [LogPart(1, [None]), LogPart(1, "object", b"pages")])
+def test_a_member_reads_every_field_of_a_part_of_the_log(part):
+    assert segments._PART.decode(msgspec.msgpack.encode(part)).pages == part.pages

@@ -19,10 +19,11 @@ from hedgerow.format.records import decode, encode, log_key
 
 
 class _Part(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    """How a `LogPart` starts."""
+    """A `LogPart` whose entries stay encoded."""
 
     first: int
     entries: list[msgspec.Raw] | str
+    pages: bytes = b""
 
 
 _PART = msgspec.msgpack.Decoder(_Part)
