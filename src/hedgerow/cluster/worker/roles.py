@@ -55,6 +55,7 @@ from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
 from hedgerow.cluster.worker.cycles import collect_cycles
+from hedgerow.cluster.worker.huge_pages import regain_huge_pages_once_busy
 from hedgerow.collect import published
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
@@ -285,6 +286,7 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     spawn(collect_cycles())
+    spawn(regain_huge_pages_once_busy())
     peers, refs = connect(cluster, me)
 
     async def read_map() -> None:

@@ -18,6 +18,7 @@ import msgspec
 from hedgerow.api.release import RELEASE
 from hedgerow.cluster.node.children import dying_with_parent
 from hedgerow.cluster.node.forking import GO, MOST_BYTES, Born, Order
+from hedgerow.cluster.worker.huge_pages import note_huge_pages
 
 MODULES = (
     "hedgerow.cluster.worker.roles",
@@ -37,6 +38,7 @@ def fork_workers() -> None:
     with suppress(ImportError):  # It needs an extra.
         import_module("hedgerow.storage.s3")
     gc.freeze()  # A collection in a worker would write to every shared page.
+    note_huge_pages()
     with socket.socket(fileno=os.dup(0)) as orders:
         with open(os.devnull) as nothing:
             os.dup2(nothing.fileno(), 0)
