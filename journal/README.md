@@ -142,6 +142,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | entry | decision | status |
 | --- | --- | --- |
 | [forking-the-roles](forking-the-roles.md) | A node's roles are forked from one process that has imported everything. | Stands |
+| [huge-pages-after-a-fork](huge-pages-after-a-fork.md) | A busy worker collapses what it inherited into huge pages of its own. | Stands |
 | [rolling-restarts](rolling-restarts.md) | A rolling restart waits until each node counts, and a stopping node hands its enrichment runs over. | Stands |
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands. Clients now leave a silent node sooner. |
 | [no-stall](no-stall.md) | Clients spread their calls by cost, elections start at once, and a starved leader resigns. | Stands |
@@ -154,6 +155,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [work-in-a-front](work-in-a-front.md) | Less work for each request, and batched commits in a folder. | Stands |
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands. Writers now gather on a few of the fronts. |
 | [few-busy-fronts](few-busy-fronts.md) | Writers gather on as few fronts as their load needs, which send at once. | Stands |
+| [handing-writers-over](handing-writers-over.md) | A front passes a writer's socket to a needed front before the TLS handshake. | Stands |
 | [what-a-message-costs](what-a-message-costs.md) | Wake-ups and page faults are dear, so heaps lie in huge pages. | Stands |
 | [the-plain-path](the-plain-path.md) | A fork's first write needs no draft and no queue, and every operation's wrapping is lean. | Stands |
 | [overlapping-merges](overlapping-merges.md) | A merge that has rivals reads them ahead. | Stands |

@@ -1,13 +1,16 @@
 """The lean workers run the same jobs as the client's, under the same checks."""
 
+import asyncio
 import socket
 from functools import partial
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import hedgerow
+from hedgerow.bench import lean_calls
 from hedgerow.bench.lean_calls import Caller
 from hedgerow.bench.plan import Plan
 from hedgerow.bench.run import run
@@ -59,3 +62,21 @@ def test_a_wrong_count_is_caught(shared_cluster, monkeypatch):
     connect = partial(connect_and_miscount, shared_cluster["url"], shared_cluster["token"])
     report = run(connect, replace(LEAN, run="lean-lie", base="lean-lie", twist_share=0))
     assert "the merge's added and unchanged" in report.problems[0]
+
+
+def test_a_call_waits_while_the_node_gives_signs_of_life(monkeypatch):
+    async def main():
+        clock = [0.0]
+        monkeypatch.setattr(lean_calls, "monotonic", lambda: clock[0])
+        connection = lean_calls._Connection()
+        connection.transport = Mock()
+        answer = connection.ask([])
+        for clock[0] in 1, 2, 3:
+            connection.data_received(b"HTTP/1.1 100 Continue\r\n\r\n")
+            connection._watch()
+        assert not answer.done()
+        clock[0] = 7
+        connection._watch()
+        assert answer.result() is None
+
+    asyncio.run(main())

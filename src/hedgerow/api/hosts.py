@@ -8,6 +8,9 @@ PROTOCOL = 6
 """Of clients' requests. These and their answers change only by addition, so that clients of 0.8.0 work."""
 NODE_PROTOCOL = 7
 """Of the messages among nodes. Nodes refuse to talk to those with another."""
+WRITERS_PROTOCOL = "hedgerow-writer"
+"""A client offers it by ALPN, beside HTTP, if it dials for a small operation. No node chooses it: it is only a hint."""
+SMALL_OPERATION_BYTES = 4 << 20
 MAP_HEADER = b"hedgerow-map"
 CROWDED_HEADER = b"hedgerow-crowded"
 """In a sign of life: the front has far more requests than it can work on, so its next signs may be late."""

@@ -4,7 +4,6 @@ The jobs, the records and the checks are those of any run. A job with a twist go
 """
 
 import asyncio
-import ssl
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,6 +17,7 @@ from hedgerow.bench.lean_calls import Caller
 from hedgerow.bench.plan import Kind
 from hedgerow.bench.pool import tick
 from hedgerow.bench.records import Outcome
+from hedgerow.client.http.connection import writers_tls
 from hedgerow.client.op_ids import signed
 from hedgerow.service.messages import Attach, CreateRef, DeleteBranch, ImportRows, Merge, Operation
 
@@ -33,7 +33,7 @@ async def closed_loop(
 ) -> None:
     """Adds the cycles of clean jobs to `cycles`."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(len(workers) or 1))
-    tls = ssl.create_default_context(cafile=session.store.session.ca_file)
+    tls = writers_tls(session.store.session.ca_file)
     shared, end = _with_tables(session, jobs), session.plan.settings.window[1]
 
     async def work(caller: Caller) -> None:

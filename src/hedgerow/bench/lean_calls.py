@@ -5,6 +5,7 @@ import ssl
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
+from time import monotonic
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -20,6 +21,8 @@ from hedgerow.client.session import SCHEME
 from hedgerow.service import wire
 from hedgerow.service.messages import Operation
 
+_CALL_SECONDS = 10
+
 
 class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
@@ -28,8 +31,30 @@ class _Connection(asyncio.Protocol):
         self.answer: asyncio.Future[bytes | None] = asyncio.Future()
         """Its body, if the call succeeded."""
         self._held = b""
+        self._asked_at = self._heard_at = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def ask(self, parts: list[bytes | memoryview]) -> asyncio.Future[bytes | None]:
+        self.answer = asyncio.Future()
+        self._asked_at = self._heard_at = monotonic()
+        self.transport.writelines(parts)
+        if not self._timer:
+            self._watch()
+        return self.answer
+
+    def _watch(self) -> None:
+        """Like the client, it waits for as long as the node gives signs of life."""
+        borne = max(SILENCE_SECONDS, min(self._heard_at - self._asked_at, wire.LONGEST_SILENCE_SECONDS))
+        self._timer = None
+        if (
+            left := self._heard_at + borne - monotonic()
+        ) <= 0 or self._heard_at - self._asked_at > _CALL_SECONDS:
+            self.end(None)
+        elif not self.answer.done():
+            self._timer = asyncio.get_running_loop().call_later(min(left, SILENCE_SECONDS), self._watch)
 
     def data_received(self, data: bytes) -> None:
+        self._heard_at = monotonic()
         self._held += data
         while (head := Head.starting(self._held)) and head.is_interim:
             self._held = self._held[head.size :]
@@ -74,15 +99,8 @@ class Caller:
         if not self._connection or self._connection.transport.is_closing():
             async with asyncio.timeout(SILENCE_SECONDS):
                 self._connection = await self._dial()
-        loop, connection = asyncio.get_running_loop(), self._connection
-        connection.answer = loop.create_future()
         head = f"POST {wire.PATH}{name} HTTP/1.1\r\n{self._headers}\r\nContent-Length: {len(body)}\r\n\r\n"
-        connection.transport.writelines([head.encode(), body])
-        timer = loop.call_later(SILENCE_SECONDS, connection.end, None)
-        try:
-            return await connection.answer
-        finally:
-            timer.cancel()
+        return await self._connection.ask([head.encode(), body])
 
     async def _dial(self) -> _Connection:
         hosts = self._client.target.removeprefix(SCHEME).split(",")

@@ -134,3 +134,15 @@ def test_stalls_elsewhere_move_few(cores):
 )
 def test_a_wait_for_a_core_fills_a_front_only_if_others_are_idle(clocks, seconds):
     assert held_up_seconds(Clocks(0, 0, 0, 0, 0), clocks) == pytest.approx(seconds)
+
+
+def test_a_spare_front_names_the_inbox_of_one_that_is_needed_and_alive():
+    node = Node(60)
+    for row, front in enumerate(node.fronts):
+        front.inbox = b"%05d" % row
+    assert {front.better_inbox(node.now) for front in node.fronts} == {None}
+    node.run(40, 0.3)
+    (needed,) = node.serving()
+    named = [front.better_inbox(node.now) for front in node.fronts]
+    assert named == [None if row == needed else b"%05d" % needed for row in range(8)]
+    assert {front.better_inbox(node.now + 2) for front in node.fronts} == {None}

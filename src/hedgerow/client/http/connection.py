@@ -9,12 +9,12 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import lru_cache
+from functools import cache, lru_cache
 from http import HTTPStatus
 from typing import Protocol, TypeVar
 from urllib.parse import urlsplit
 
-from hedgerow.api.hosts import DEFAULT_PORT
+from hedgerow.api.hosts import DEFAULT_PORT, WRITERS_PROTOCOL
 from hedgerow.api.release import USER_AGENT
 from hedgerow.client.http import heads
 from hedgerow.client.http.heads import ForeignReply, Head
@@ -55,7 +55,8 @@ class Connection:
         self.progressed_at: float | None = None
         """When the node last took more of this request, or gave more of its answer."""
         self.silence_seconds = silence_seconds
-        self._tls = tls
+        self.tls = tls
+        """For the next dial."""
         self.watch = watch
         self._began = self._moved_at = time.monotonic()
         self._deadline, self._allowed_seconds = math.inf, 0.0
@@ -70,8 +71,8 @@ class Connection:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._input_poll = select.poll()
         self._input_poll.register(self._socket, select.POLLIN)
-        if self._tls:
-            self._socket = self._tls.wrap_socket(
+        if self.tls:
+            self._socket = self.tls.wrap_socket(
                 self._socket, server_hostname=self.address[0], do_handshake_on_connect=False
             )
             try:
@@ -230,6 +231,14 @@ class Connection:
         self._socket.settimeout(timeout)
         if len(self._input) > before:
             self._hear()
+
+
+@cache
+def writers_tls(ca_file: str | None, ca_version: int = 0) -> ssl.SSLContext:
+    """The usual settings, with a hint that lets a node choose the front before the handshake."""
+    tls = ssl.create_default_context(cafile=ca_file)
+    tls.set_alpn_protocols(["http/1.1", WRITERS_PROTOCOL])
+    return tls
 
 
 @lru_cache(1024)

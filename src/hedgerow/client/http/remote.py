@@ -12,16 +12,16 @@ import pyarrow as pa
 from msgspec import structs
 
 from hedgerow.api import limits
-from hedgerow.api.hosts import MapNews, is_loopback
+from hedgerow.api.hosts import SMALL_OPERATION_BYTES, MapNews, is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
-from hedgerow.client.http.connection import Address, Connection, parse_address
+from hedgerow.client.http.connection import Address, Connection, parse_address, writers_tls
 from hedgerow.client.http.heads import ForeignReply
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.transport import Cut
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
-from hedgerow.service.messages import CreateRef, Take
+from hedgerow.service.messages import CreateRef, Operation, Take
 from hedgerow.service.ranges import PLAN, PLANNABLE
 
 _MOST_MAKERS = 1024
@@ -44,6 +44,7 @@ class Remote:
         try:
             version = os.stat(ca_file).st_mtime_ns if ca_file else 0
             self._nodes = _nodes_at(addresses, ca_file, version, os.getpid())
+            self._writers_tls = self._nodes.tls and writers_tls(ca_file, version)
         except OSError as error:
             raise InvalidInput(f"the CA file {ca_file} cannot be read: {error}") from None
         self._thread = _Thread()
@@ -83,14 +84,16 @@ class Remote:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {len(body):,}")
         is_read = request.access == "read"
         nodes, thread = self._nodes, self._thread
+        is_small_write = isinstance(request, Operation) and len(body) <= SMALL_OPERATION_BYTES
+        tls = self._writers_tls if is_small_write else nodes.tls
         wanted = None if is_read else self._knowing(request, data)
         connection, node = nodes.choose(wanted, is_read, thread.failed)
         (host, port), path = node.address, wire.PATH + type(request).__name__
         thread.failed, began = node, time.monotonic()
         node.calls.add(call := object())
         try:
-            connection = connection or Connection(node.address, nodes.tls, nodes.silence_seconds, node)
-            connection.silence_seconds = nodes.silence_seconds
+            connection = connection or Connection(node.address, tls, nodes.silence_seconds, node)
+            connection.tls, connection.silence_seconds = tls, nodes.silence_seconds
             status, answer = connection.post(path, self._token, body, deadline, nodes.map_header)
             decoded = _decode(status, answer, request)
         except BaseException as error:

@@ -46,11 +46,14 @@ class Acceptor:
         tls: ssl.SSLContext | None,
         at_once: int = BACKLOG,
         is_crowded: Callable[[], bool] = bool,
+        passes_on: Callable[[socket.socket], bool] = lambda _: False,
     ) -> None:
+        """`passes_on` may give a connection to another process, before its TLS handshake."""
         self._server = server
         self._tls = tls
         self._at_once = at_once
         self._is_crowded = is_crowded
+        self._passes_on = passes_on
         self._unopened: list[socket.socket] = []
         """The connections that wait for their handshakes, oldest first."""
         self._opening: asyncio.Task[None] | None = None
@@ -72,6 +75,18 @@ class Acceptor:
         while self._unopened:
             self._unopened.pop().close()
 
+    def take(self, connection: socket.socket) -> None:
+        """One that was accepted on this port, by any process."""
+        if idle.is_scarce(connection.fileno()):
+            idle.close_idlest(2)
+            if len(self._unopened) > _SCARCE_UNOPENED:
+                self._unopened.pop(0).close()
+        if self._tls:
+            self._unopened.append(connection)
+            self._opening = self._opening or spawn(self._open_in_turns())
+        else:
+            spawn(self._open(connection))
+
     def _watch(self) -> None:
         if self._socket.fileno() >= 0:
             self._loop.add_reader(self._socket.fileno(), self._accept)
@@ -80,15 +95,8 @@ class Acceptor:
         try:
             for _ in range(self._at_once):
                 connection = self._socket.accept()[0]
-                if idle.is_scarce(connection.fileno()):
-                    idle.close_idlest(2)
-                    if len(self._unopened) > _SCARCE_UNOPENED:
-                        self._unopened.pop(0).close()
-                if self._tls:
-                    self._unopened.append(connection)
-                    self._opening = self._opening or spawn(self._open_in_turns())
-                else:
-                    spawn(self._open(connection))
+                if not (self._tls and self._passes_on(connection)):
+                    self.take(connection)
         except (BlockingIOError, ConnectionError):
             pass
         except OSError as error:

@@ -2,15 +2,18 @@
 
 A busy front has warm caches, shares packets and wakes less, so it spends a third less on a cycle. The kernel deals
 out connections at random. So a front that is not needed ends a writer's connection with its answer, and the client
-dials again, until it meets one that is. An overloaded front does likewise. Connections that read or move much data
-stay where they were dealt, and so use every core. See `journal/few-busy-fronts.md`.
+dials again. Such a front also passes a writer's new connection to one that is needed, by `handover`. An overloaded
+front does likewise. Connections that read or move much data stay where they were dealt, and so use every core. See
+`journal/few-busy-fronts.md`.
 """
 
 import asyncio
 import math
+import random
 from time import monotonic, process_time
 from typing import Protocol
 
+from hedgerow.api.hosts import SMALL_OPERATION_BYTES
 from hedgerow.cluster.front.fullness import BusyClock
 from hedgerow.cluster.node.loads import Load, Loads
 
@@ -24,7 +27,6 @@ _JOINING_SHARE = 0.6
 _CAUTIOUS_SECONDS = 60.0
 """For this long after a front had to shed, writes are taken to cost in full."""
 _QUIET_CORES = 0.2
-LARGE_REQUEST_BYTES = 4 << 20
 LARGE_ANSWER_BYTES = 256 << 10
 _TICK_SECONDS = 0.25
 _IDLE_TICK_SECONDS = 1.0
@@ -47,6 +49,8 @@ class Connection(Protocol):
 
 class Gathering:
     def __init__(self, loads: Loads) -> None:
+        self.inbox = b""
+        """The name of this front's, if it has one."""
         self._loads = loads
         self._load = Load(monotonic(), 0.0, 0.0, 0.0)
         self._cpu_seconds = process_time()
@@ -56,7 +60,7 @@ class Gathering:
 
     def keeps(self, connection: Connection, is_write: bool, request_bytes: int, answer_bytes: int) -> bool:
         """Whether the connection should outlive the answer that is about to be sent."""
-        if request_bytes > LARGE_REQUEST_BYTES or answer_bytes > LARGE_ANSWER_BYTES:
+        if request_bytes > SMALL_OPERATION_BYTES or answer_bytes > LARGE_ANSWER_BYTES:
             connection.is_large = True
         elif is_write and not connection.is_large:
             self._writes += 1
@@ -69,6 +73,14 @@ class Gathering:
                 self._shed += 1
                 return False
         return True
+
+    def better_inbox(self, now: float) -> bytes | None:
+        """That of a front which would keep a new writer, if this one would not."""
+        if not (self._is_spare or self._is_overloaded):
+            return None
+        taking = [load for load in self._loads.all() if load.inbox and now - load.at < _STALE_SECONDS]
+        roomy = [load for load in taking if load.cores < FULL_CORES]
+        return random.choice(roomy or taking).inbox if taking else None
 
     async def run(self) -> None:
         clock = BusyClock()
@@ -85,9 +97,9 @@ class Gathering:
         shed_at = now if self._shed else self._load.shed_at
         self._load, self._cpu_seconds = Load(now, cores, peak_cores, writes, shed_at), cpu_seconds
         self._served, self._writes, self._shed = set(), 0, 0
-        self._loads.show(self._load)
 
         loads = self._loads.all()
+        loads[self._loads.row] = self._load
         live = [row for row, load in enumerate(loads) if now - load.at < _STALE_SECONDS]
         order = sorted(live, key=lambda row: -loads[row].writes)
         place = order.index(self._loads.row)
@@ -104,3 +116,5 @@ class Gathering:
         )
         least_cores = min(loads[row].cores for row in live)
         self._is_overloaded = cores > OVERLOADED_CORES and least_cores < _RELIEVING_CORES
+        takes_writers = not (self._is_spare or self._is_overloaded)
+        self._loads.show(self._load._replace(inbox=self.inbox if takes_writers else b""))

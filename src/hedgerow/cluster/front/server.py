@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+import socket
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from dataclasses import replace
@@ -31,6 +32,7 @@ from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
+from hedgerow.cluster.front.handover import Inbox
 from hedgerow.cluster.front.map_news import Herald
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.front.ranges import Planner, RangeServer, Seals
@@ -147,7 +149,15 @@ class Front:
     async def listen(self) -> None:
         tls = unbuffered(self._secrets.server_context()) if self._cluster.tls else None
         host, port = self._me.listen_host(), self._me.ports["front"]
-        Acceptor(partial(Exchange, self._answer), host, port, tls, is_crowded=self._is_crowded)
+
+        def passes_on(connection: socket.socket) -> bool:
+            better = self._gathering.better_inbox(monotonic())
+            return better is not None and inbox.pass_writer(connection, better)
+
+        serving = partial(Exchange, self._answer)
+        acceptor = Acceptor(serving, host, port, tls, is_crowded=self._is_crowded, passes_on=passes_on)
+        if tls:
+            self._gathering.inbox = (inbox := Inbox(acceptor.take)).name
         spawn(self._metrics.report_forever())
         spawn(self._slow.watch_forever())
 

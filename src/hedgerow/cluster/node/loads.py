@@ -8,7 +8,7 @@ from typing import NamedTuple
 from hedgerow.util.memory_files import mapped, memory_file
 
 _VARIABLE = "HEDGEROW_FRONT_ROW"
-_ROW = struct.Struct("ddddd")
+_ROW = struct.Struct("ddddd6p")
 
 
 class Load(NamedTuple):
@@ -22,6 +22,8 @@ class Load(NamedTuple):
     """Small writes a second, over the last several."""
     shed_at: float = -math.inf
     """When it last sent a writer on because it was overloaded."""
+    inbox: bytes = b""
+    """Where to hand it connections, while it takes more writers."""
 
 
 def front_environments(count: int) -> list[dict[str, str]]:
