@@ -38,3 +38,11 @@ Five nodes on eight cores of a busy machine, 200 workers, 10 s, one run each, at
 On 32 cores, with 500 workers and the plain path too, in turn with the commit before: their median took 179, 239 and 227 ms for 390, 319 and 454, and the merge's p99 was 181, 254 and 242 for 419, 325 and 432.
 
 **What is left.** A refusal lists up to 1,000 ids, and for a scattered attach those lie in a hundred segments, which take four more rounds of reads.
+
+## A cliff at 800 million rows
+
+On 13 machines the slowest merges took 15 to 32 s, and made 3,000 reads. The log of slow requests showed each in the same place: a rerun of a scattered attach, asking whether a removal lay between the two writes.
+Up to 2,048 entries of the log were scanned for that. Beyond, the index was asked by the rows' ids, which lay in 7,000 segments. At 1,000 cycles a second, 2,048 entries are two seconds.
+
+The choice now weighs both sides: 64 entries may be scanned for each segment that holds a row, up to 131,072. That is by their bytes, 450 against a page of 28 kB, and was not timed at that size.
+A scattered rerun that comes later still, or after any removal, reads its ids as before.

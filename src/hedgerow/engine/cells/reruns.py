@@ -10,12 +10,15 @@ import numpy as np
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, Matches
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, Matches, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.states import SEEN
 
 _MOST_SCANNED = 2048
 """Up to this many entries of the log are quicker to go through than to ask the index about."""
+_SEGMENTS_A_SCAN, _MOST_SCANS = 32, 64
+"""The index must be asked by the rows' ids. Reading those from this many segments costs as much as one more scan."""
+_ENTRIES_A_STEP = 4096
 
 
 async def of_rows_matter(engine: Engine, version: Version, matches: Matches, ours: I64, theirs: I64) -> Mask:
@@ -36,14 +39,21 @@ async def of_values_matter(
 ) -> Mask:
     """For these rows, given the times of both writes."""
     low, high = int(earlier.min()), int(later.max())
-    if high - low <= _MOST_SCANNED:
-        # An operation that removes values ends with a segment that may remove, though perhaps of another producer.
-        between = await engine.log.get(range(low + 1, high))
-        if not any(each.may_remove for each in between.values()):
-            return np.zeros(len(rows), bool)
+    scans = min(1 + len(distinct(rows >> POSITION_BITS)) // _SEGMENTS_A_SCAN, _MOST_SCANS)
+    if high - low <= scans * _MOST_SCANNED and not await _may_any_remove(engine, range(low + 1, high)):
+        return np.zeros(len(rows), bool)
     numbers = await lookup.segments_of_values(engine, version, producer, rows, high)
     found: Mask = (await _removals(engine, version, producer, numbers)).min(initial=high) < later
     return found
+
+
+async def _may_any_remove(engine: Engine, numbers: range) -> bool:
+    """An operation that removes values ends with a segment that may remove, though perhaps of another producer."""
+    for start in range(0, len(numbers), _ENTRIES_A_STEP):
+        entries = await engine.log.get(numbers[start : start + _ENTRIES_A_STEP])
+        if any(each.may_remove for each in entries.values()):
+            return True
+    return False
 
 
 async def _removals(engine: Engine, version: Version, producer: str, numbers: I64) -> I64:
