@@ -131,7 +131,7 @@ async def hold(role, log, folder, rounds):
     async def ask(body, sought):
         answered.append((await answerer.answer(decode(body)), sought))
 
-    print("measuring", role, os.getpid(), file=sys.stderr)
+    print("measuring", role, os.getpid(), flush=True)
     began = loop.time(), time.process_time(), time.thread_time()
     for at, messages in enumerate(rounds, 1):
         log.end += ROUND_CYCLES
@@ -150,7 +150,7 @@ async def hold(role, log, folder, rounds):
     await settle(shard)
     cycles = len(rounds) * ROUND_CYCLES
     spent = (time.process_time() - began[1]) / cycles * 1e6, (time.thread_time() - began[2]) / cycles * 1e6
-    print(f"{role}: {spent[0]:.0f} µs a cycle, {spent[1]:.0f} on its loop")
+    print(f"{role}: {spent[0]:.0f} µs a cycle, {spent[1]:.0f} on its loop", flush=True)
     for answers, sought in answered:
         assert all(len(it) <= 1 for it in answers.rivals)
         for found, (places, rows) in zip(answers.probes, sought, strict=True):
@@ -160,7 +160,6 @@ async def hold(role, log, folder, rounds):
 
 
 def main(parent, millions, cycles=12_000, *roles):
-    sys.stdout.reconfigure(line_buffering=True)
     log, rows, total = Log(), int(millions) * 10**6, 0
     with tempfile.TemporaryDirectory(dir=parent) as name:
         load(log, loaded := Path(name), rows)

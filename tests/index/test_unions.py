@@ -168,5 +168,5 @@ def test_damage_to_a_run_never_leaves_a_bit_out_of_a_union(tmp_path, seed):
         noticed += union is None
         if union:
             sources = Sources([(Link(mapped, 0), slots.ALL)])
-            assert sources.search([Search(*asked, sieve=union.sieve(sources)[0])]) == [sources.probe(asked)]
+            assert sources.search([Search(asked, sieve=union.sieve(sources)[0])]) == [sources.probe(asked)]
     assert 5 < noticed < 95

@@ -1,8 +1,7 @@
 /* The bulk work on claims: hashing ids, and the packed and stored forms that docs/reference/format.md gives. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <stdint.h>
-#include <string.h>
+#include "squeezed.h"
 
 typedef uint64_t u64;
 typedef uint32_t u32;
@@ -11,7 +10,6 @@ typedef uint8_t u8;
 #define LANES 8
 #define SLOTS 32
 #define CLAIM_BYTES 18
-#define MANY_BITS 64
 #define UNLOCKED_IDS (1 << 16) /* Handing over the interpreter lock costs more than hashing fewer. */
 
 #if defined(__x86_64__) && defined(__GLIBC__)
@@ -179,16 +177,6 @@ static PyObject *divide(PyObject *self, PyObject *args) {
     return result;
 }
 
-#define MIX 0x9E3779B97F4A7C15
-#define UNMIX 0xF1DE83E19937733D
-
-/* As `_scramble` in format/claims.py. */
-static inline u64 scramble(u64 value, u64 multiplier) {
-    value = (value ^ value >> 32) * multiplier;
-    value = (value ^ value >> 32) * multiplier;
-    return value ^ value >> 32;
-}
-
 /* A number takes seven bits a byte, and a word's bits take one byte if only one of them is set. */
 #define MOST_WORD_BYTES 19
 
@@ -201,21 +189,6 @@ static inline u8 *put_number(u8 *to, u64 number) {
 static inline u8 *put_bits(u8 *to, u64 bits) {
     if (bits && !(bits & (bits - 1))) return *to = __builtin_ctzll(bits), to + 1;
     return *to = MANY_BITS, memcpy(to + 1, &bits, 8), to + 9;
-}
-
-/* These two say whether the bytes were well formed. This one adds to the number. */
-static inline int take_number(const u8 **at, const u8 *end, u64 *number) {
-    for (int shift = 0; *at < end && shift < 64; shift += 7) {
-        *number += (u64)(**at & 127) << shift;
-        if (*(*at)++ < 128) return 1;
-    }
-    return 0;
-}
-
-static inline int take_bits(const u8 **at, const u8 *end, u64 *bits) {
-    if (*at < end && **at < MANY_BITS) return *bits = (u64)1 << *(*at)++, 1;
-    if (end - *at <= 8 || **at != MANY_BITS) return 0;
-    return *bits = u64_at(*at + 1), *at += 9, 1;
 }
 
 static PyObject *encode_words(PyObject *self, PyObject *args) {
@@ -286,7 +259,7 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
     u64 *words = PyMem_New(u64, 2 * most + 1), word = 0;
     int valid = 1;
     while (words && valid && at < end) {
-        if ((valid = take_number(&at, end, &word) && take_bits(&at, end, words + most + count)))
+        if ((valid = read_number(&at, end, &word) && read_bits(&at, end, words + most + count)))
             words[count++] = scramble(word + seed, MIX);
     }
     PyObject *result = !words ? PyErr_NoMemory()
@@ -297,11 +270,7 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
     return result;
 }
 
-/* An id's claim becomes its key and 22 bits of its detail. Seven bits give the step to its position: five in place of its
- * slot, and two above the detail. If they are 0, its slot and its position follow. */
-#define SQUEEZED_ID_BYTES 11
-
-/* A value's claim becomes the steps to its word and its position, and then its bits. */
+/* squeezed.h gives the form. */
 static PyObject *squeeze(PyObject *self, PyObject *args) {
     Py_buffer packed;
     unsigned long long seed;
@@ -340,25 +309,14 @@ static PyObject *unsqueeze(PyObject *self, PyObject *args) {
     Py_ssize_t count;
     int exact;
     if (!PyArg_ParseTuple(args, "pKy*n", &exact, &seed, &squeezed, &count)) return NULL;
-    const u8 *at = squeezed.buf, *end = at + squeezed.len;
+    Unsqueezing it = {squeezed.buf, (u8 *)squeezed.buf + squeezed.len, seed};
     int valid = count >= 0 && count <= 1 << 16;
     PyObject *packed = PyBytes_FromStringAndSize(NULL, valid * count * CLAIM_BYTES);
-    u64 word = 0, position = 0, bits = 0, slot = 0;
     for (char *to = packed ? PyBytes_AS_STRING(packed) : NULL; packed && valid && count--; to += CLAIM_BYTES) {
-        if (exact) {
-            if (!(valid = end - at >= SQUEEZED_ID_BYTES)) break;
-            u64 key = u64_at(at), detail = u64_at(at + 3) >> 40, step = key % SLOTS + (detail >> 22) * SLOTS;
-            at += SQUEEZED_ID_BYTES, position += step;
-            if (!step && (valid = end - at >= 3)) slot = *at % SLOTS, position = at[1] | at[2] << 8, at += 3;
-            key += slot - key % SLOTS, detail %= 1 << 22;
-            memcpy(to, &key, 8), memcpy(to + 8, &detail, 8), memcpy(to + 16, &position, 2);
-            continue;
-        }
-        valid = take_number(&at, end, &word) && take_number(&at, end, &position) && take_bits(&at, end, &bits);
-        u64 key = scramble(word + seed, MIX);
-        memcpy(to, &key, 8), memcpy(to + 8, &bits, 8), memcpy(to + 16, &position, 2);
+        valid = exact ? read_id(&it) : read_value(&it);
+        memcpy(to, &it.key, 8), memcpy(to + 8, &it.detail, 8), memcpy(to + 16, &it.position, 2);
     }
-    if (packed && !(valid && at == end)) Py_SETREF(packed, PyErr_Format(PyExc_ValueError, "squeezed claims are malformed"));
+    if (packed && !(valid && it.at == it.end)) Py_SETREF(packed, PyErr_Format(PyExc_ValueError, "squeezed claims are malformed"));
     PyBuffer_Release(&squeezed);
     return packed;
 }
@@ -412,14 +370,14 @@ static int take_matches(Squeezed it, const Py_buffer *asked, int exact, u64 *out
     for (; it.count--; out++) {
         u64 step = 0;
         uint16_t place;
-        if (!take_number(&it.at, it.end, &step)) return 0;
+        if (!read_number(&it.at, it.end, &step)) return 0;
         if (!(step & 1)) query++;
-        else if (!take_number(&it.at, it.end, &query)) return 0;
+        else if (!read_number(&it.at, it.end, &query)) return 0;
         if (query >= (u64)it.place_bytes / 2) return 0;
         memcpy(&place, it.places + 2 * query, 2);
         if ((out[0] = it.start + place) >= (u64)asked->len / 8) return 0;
         if (exact) out[column] = u64_at((u8 *)asked->buf + 8 * out[0]);
-        else if (!take_bits(&it.at, it.end, out + column)) return 0;
+        else if (!read_bits(&it.at, it.end, out + column)) return 0;
         out[2 * column] = address += step >> 2 ^ -(step >> 1 & 1);
     }
     return it.at == it.end;
@@ -435,7 +393,7 @@ static PyObject *unsqueeze_matches(PyObject *self, PyObject *args) {
     Squeezed *all = PyMem_Calloc(count + 1, sizeof(Squeezed));
     for (Squeezed *it = all; all && valid && it < all + count; total += it++->count) {
         valid = PyArg_ParseTuple(PyTuple_GET_ITEM(tuples, it - all), "y#ny#", &it->at, &length, &it->start, &it->places, &it->place_bytes);
-        valid = valid && take_number(&it->at, it->end = it->at + length, &it->count) && it->count <= (u64)length;
+        valid = valid && read_number(&it->at, it->end = it->at + length, &it->count) && it->count <= (u64)length;
     }
     if (all && valid && (result = PyByteArray_FromStringAndSize(NULL, 3 * 8 * total))) {
         u64 *out = (u64 *)PyByteArray_AS_STRING(result);

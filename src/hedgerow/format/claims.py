@@ -31,6 +31,7 @@ NO_SEGMENTS = np.zeros(0, np.int64)
 NO_TWINS = np.zeros((2, 0), np.int64)
 
 _SIDES: tuple[Literal["left", "right"], ...] = "left", "right"
+_PACKED_BYTES = 18
 _MIX = 0x9E3779B97F4A7C15
 
 
@@ -44,6 +45,10 @@ class Claims(NamedTuple):
     def of_all(cls, parts: list["Claims"]) -> "Claims":
         keys, details, exact = zip(*parts, strict=True)
         return cls(np.concatenate(keys), np.concatenate(details), all(exact))
+
+    @property
+    def size(self) -> int:
+        return len(self.keys)
 
     def take(self, which: I64 | Mask | slice) -> "Claims":
         return Claims(self.keys[which], self.details[which], self.exact)
@@ -61,6 +66,25 @@ class Claims(NamedTuple):
             return np.arange(len(self.keys))
         sizes = np.bitwise_count(self.details).astype(np.int64)
         return np.cumsum(sizes) - sizes
+
+
+class Squeezed(NamedTuple):
+    """A segment's claims in some slots, as `squeeze` gave them. The index takes and seeks them in this form."""
+
+    data: bytes
+    size: int
+    exact: bool
+    seed: int
+    """For values, that of their producer."""
+
+    @classmethod
+    def of(cls, producer: str | None, data: bytes, size: int) -> "Squeezed":
+        return cls(data, size, producer is None, 0 if producer is None else _seed_of(producer))
+
+    def claims(self) -> Claims:
+        packed = _native.unsqueeze(self.exact, self.seed, self.data, self.size)
+        keys, details = np.ndarray((2, self.size), np.uint64, packed + bytes(8), strides=(8, _PACKED_BYTES))
+        return Claims(keys, details, self.exact)
 
 
 class Matches(NamedTuple):

@@ -7,10 +7,10 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, U64, Claims, distinct
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, distinct
 from hedgerow.index import _native
 from hedgerow.index.checkpoints import Checkpoints
-from hedgerow.index.run import Damaged, Extent, Run, ending, new_seed
+from hedgerow.index.run import Damaged, Extent, Lanes, Run, Sought, ending, new_seed
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Roster
@@ -91,9 +91,7 @@ class Sieve(NamedTuple):
 class Search(NamedTuple):
     """Its answer is the query, detail and address of each match."""
 
-    keys: U64
-    details: U64
-    exact: bool
+    claims: Sought
     skipped: int = -1
     """The position of a source that is known to have nothing."""
     wants_numbers: bool = False
@@ -122,7 +120,7 @@ class Sources:
             for (piece, floor), slots in used.items()
         )
 
-    async def fetch_for(self, asked: Sequence[Claims]) -> None:
+    async def fetch_for(self, asked: Sequence[Sought]) -> None:
         """It must come before any search for these claims, since some runs' files may have gaps."""
         if self._partial:
             fetches = [it.fetch for it in self._partial if it.fetch]
@@ -146,7 +144,7 @@ class Sources:
         return self.call(_native.search, searches)
 
     def probe(self, claims: Claims) -> bytes:
-        return self.search([Search(*claims)])[0] or b""
+        return self.search([Search(claims)])[0] or b""
 
     def call(self, function: Callable[..., T], *args: Any) -> T:
         try:
@@ -165,10 +163,12 @@ def write(
     durable: bool,
     collected: I64 = NO_SEGMENTS,
     needed: I64 = NO_SEGMENTS,
+    lane: Lanes = (),
 ) -> Run:
     """Join neighbours into one run of these slots, through the file `scratch` into a file beside it.
 
     It leaves out the `collected` segments, except the holders of its own twins and those `needed` by later ones.
+    It marks the ids in the `lane` while they are at hand.
     """
     first, last = pieces[0].first, pieces[-1].last
     chain = list(map(Link, pieces, [first, *(piece.last + 1 for piece in pieces)]))
@@ -185,7 +185,7 @@ def write(
     try:
         with scratch.open("x+b") as file:
             Sources((link, slots) for link in chain).call(
-                _native.write, slots, dropped, seed, file.fileno(), durable
+                _native.write, slots, dropped, seed, file.fileno(), durable, *lane
             )
             file.seek(0, os.SEEK_END)
             file.write(ending(checkpoints, holes, roster.shortened(needed), seed))

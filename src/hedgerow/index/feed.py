@@ -3,14 +3,17 @@
 import struct
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import SLOTS
+from hedgerow.format.claims import SLOTS, Squeezed
 from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.slots import Slots, stretches
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_until_failure
+
+Fed: TypeAlias = dict[int, Bytes | Squeezed | None]
+"""By their segments' numbers: claims, packed or squeezed."""
 
 _FETCHES_AT_ONCE = 256
 _SLOT_END = struct.Struct("<I4x")
@@ -46,7 +49,7 @@ class Feed:
         packed = await self.log.packed_claims(segment, range(held[0].start, held[-1].stop))
         return in_slots(segment, packed, slots, held[0].start)
 
-    async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
+    async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> Fed:
         """The claims of these segments, or of those before the first that fails, so that retries get further.
 
         None is for one that has been collected meanwhile, and for one whose object is lost.

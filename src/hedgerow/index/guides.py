@@ -1,65 +1,133 @@
-"""Guides tell a probe for ids which runs to look in, so that a lasting shard can leave many runs unmerged.
+"""A guide tells a probe for ids which runs to look in, so that it costs the same however many there are.
 
-To merge is to write each claim to the disk again. A guide is only in memory. `native/guide.c` gives its layout.
+So a lasting shard can leave many runs unmerged. A guide is only in memory, and `native/guide.c` gives its layout.
+A run's lanes have a mark for each of its ids. A guide speaks only for the very files that were read into it or merged
+from those, so nothing that happens to the log or to other files can make it wrong. See `journal/one-guide.md`.
 """
 
-from collections.abc import Iterable
-from weakref import WeakKeyDictionary
+import asyncio
+from collections.abc import Callable, Iterable, Sequence
+from functools import reduce
+from operator import or_
 
 from hedgerow.index import _native, table
-from hedgerow.index.run import Damaged, Run
+from hedgerow.index.run import Damaged, Lanes, Run
 from hedgerow.index.slots import Slots
+from hedgerow.index.table import Memtable
+from hedgerow.util import memory
 
-LANES = 16
+LANES = 64
 _LEAST_RUNS = 2
 _SLACK = 1.1
 """A full table has a little more than its room."""
+_LEAST_TABLES, _STEP_TABLES = 32, 256
+"""In full tables of a folder's size: the least room of a guide, and how much it gains until it merely doubles."""
+_ID_BYTES = 3
+_MEMORY_SHARE = 1 / 8
+"""The kernel cannot evict a guide, so it takes no more of the machine's memory. The oldest runs then do without."""
 
 
 def guided_sizes() -> range:
-    """The numbers of claims of runs that are worth a lane, and fit in one."""
+    """The numbers of claims of runs that are large enough for a lane, and that are merged only many at a time."""
     return range(table.FULL_CLAIMS, int(table.FULL_CLAIMS * table.MOST_SCALE * _SLACK))
 
 
 class Guide:
     def __init__(self, slots: Slots, ids: int) -> None:
-        self.room = 1 << int(ids / _SLACK).bit_length()
-        self.used = 0
-        self._native = _native.new_guide(slots, self.room)
+        self._slots, self._ids_left, self._used = slots, ids, 0
+        self.native = _native.new_guide(slots, ids)
 
-    def add(self, run: Run) -> None:
-        """It takes long, so call it in a thread."""
-        lane, self.used = self.used, self.used + 1
+    def has_room(self, ids: int, lanes: int = 1) -> bool:
+        return ids <= self._ids_left and self._used + lanes <= LANES
+
+    def take_lane(self, ids: int) -> Lanes:
+        self._ids_left -= ids
+        self._used += 1
+        return self.native, 1 << self._used - 1
+
+    def add(self, *runs: Run) -> None:
+        self.fill(lanes := self.deal(runs))
+        for run, lane in lanes.items():
+            run.lane = lane
+
+    def deal(self, runs: Sequence[Run]) -> dict[Run, Lanes]:
+        """Runs of the same segments, which a large merge makes for each slot, share a lane."""
+        groups = _by_segments(runs)
+        lanes = [self.take_lane(sum(run.id_count for run in group)) for group in groups]
+        return {run: lane for group, lane in zip(groups, lanes, strict=True) for run in group}
+
+    def fill(self, lanes: dict[Run, Lanes]) -> None:
+        """It takes long, so call it in a thread. Raises `Damaged`."""
+        runs = [(it.native, it.first, it.last, it.slots & self._slots, 0, *lanes[it]) for it in lanes]
         try:
-            _native.fill_lane(self._native, lane, run.native)
-        except _native.Damaged:
-            raise Damaged(run.path) from None
-        run.lane = self._native, lane
+            _native.fill_lanes(tuple(runs))
+        except _native.Damaged as error:
+            raise Damaged([*lanes][int(str(error))].path) from None
 
 
 class Guides:
+    """A shard's guide, and the larger one that replaces it once it has no room or no lane left."""
+
     def __init__(self, slots: Slots) -> None:
         self._slots = slots
-        self._guides: WeakKeyDictionary[Run, Guide] = WeakKeyDictionary()
+        self._guide: Guide | None = None
+        self._least_first = 0
+        """Runs that start before this segment found no room."""
 
-    def assign(self, runs: Iterable[Run]) -> tuple[Guide, list[Run]] | None:
-        """Choose some runs that are due to be added to a guide. Those of a guide that is outgrown move to a larger."""
-        sizes = guided_sizes()
-        fit = [run for run in runs if run.id_count and run.size < sizes.stop and run.slots == self._slots]
-        fit.sort(key=lambda run: run.first)
+    def lane_for(self, saved: Memtable) -> Lanes:
+        """For the run that a table is about to become."""
+        is_worth = saved.id_count and saved.size >= guided_sizes().start
+        if self._guide and is_worth and self._guide.has_room(saved.id_count):
+            return self._guide.take_lane(saved.id_count)
+        return ()
+
+    def note_saved(self, run: Run, lane: Lanes) -> None:
+        run.lane = lane if self._is_current(lane) else ()
+
+    def note_merged(self, merged: Run, runs: Sequence[Run]) -> None:
+        """It has no ids but theirs, so it can have their lanes."""
+        lanes = [run.lane for run in runs if run.id_count]
+        if self._guide and lanes and all(map(self._is_current, lanes)):
+            merged.lane = self._guide.native, reduce(or_, (it[1] for it in lanes if it))
+
+    async def extend(self, whole_runs: Callable[[], list[Run]]) -> bool:
+        """Give lanes to the runs that are due, and say whether any were. Raises `Damaged`."""
+        fit = sorted((run for run in whole_runs() if run.id_count), key=lambda run: run.first)
         # Small runs are soon merged away, unless a large one follows.
-        while fit and fit[-1].size not in sizes:
+        while fit and fit[-1].size < guided_sizes().start:
             fit.pop()
-        if not (chosen := [run for run in fit if run not in self._guides]):
-            return None
-        guide = next((self._guides[run] for run in reversed(fit) if run in self._guides), None)
-        if guide and guide.used < LANES and chosen[0].id_count <= guide.room * _SLACK:
-            chosen = chosen[:1]
-        else:
-            if guide and guide.used < LANES:
-                chosen = [run for run in fit if self._guides.get(run, guide) is guide]
-            if len(chosen := chosen[:LANES]) < _LEAST_RUNS:
-                return None
-            guide = Guide(self._slots, max(run.id_count for run in chosen))
-        self._guides.update(dict.fromkeys(chosen, guide))
-        return guide, chosen
+        if not (due := [run for run in fit if not run.lane and run.first >= self._least_first]):
+            return False
+        guide, least_first = self._guide, self._least_first
+        if not guide or not guide.has_room(sum(run.id_count for run in due), len(_by_segments(due))):
+            if len(fit) < _LEAST_RUNS:
+                return False
+            guide, due = self._larger(fit)
+            least_first = min((run.first for run in due), default=fit[-1].first + 1)
+        await asyncio.to_thread(guide.fill, lanes := guide.deal(due))
+        self._guide, self._least_first = guide, least_first
+        for run in whole_runs():
+            self.note_saved(run, lanes.get(run, run.lane))
+        return True
+
+    def _larger(self, runs: Sequence[Run]) -> tuple[Guide, list[Run]]:
+        """An empty guide, and the newest runs that leave it room to grow."""
+        most_ids = int(memory.total_bytes() * _MEMORY_SHARE) // _ID_BYTES
+        chosen, ids = list[Run](), 0
+        for group in _by_segments(runs)[::-1][: LANES * 3 // 4]:
+            if ids + (more := sum(run.id_count for run in group)) > most_ids * 3 // 4:
+                break
+            chosen, ids = chosen + group, ids + more
+        least, step = (count * table.FULL_CLAIMS for count in (_LEAST_TABLES, _STEP_TABLES))
+        room = max(least, min(4 * ids, ids + max(ids, step)))
+        return Guide(self._slots, min(room, most_ids)), chosen
+
+    def _is_current(self, lane: Lanes) -> bool:
+        return bool(self._guide and lane and lane[0] is self._guide.native)
+
+
+def _by_segments(runs: Iterable[Run]) -> list[list[Run]]:
+    groups: dict[tuple[int, int], list[Run]] = {}
+    for run in runs:
+        groups.setdefault((run.first, run.last), []).append(run)
+    return list(groups.values())

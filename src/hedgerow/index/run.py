@@ -6,16 +6,20 @@ import struct
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, among
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Squeezed, among
 from hedgerow.index import _native
 from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.slots import Slots
 from hedgerow.index.twins import Roster
+
+Sought: TypeAlias = Claims | Squeezed
+Lanes: TypeAlias = tuple[object, int] | tuple[()]
+"""A guide and a bit for each of some lanes, or nothing."""
 
 SUFFIX = ".run5"
 """Each layout has its own."""
@@ -87,17 +91,17 @@ class Run:
         self.has_holes = bool(self._holes_bytes)
         self._unlisted_holders = NO_SEGMENTS
         """Those that are known to be here, though the roster has let them go."""
-        self.lane: tuple[object, int] | tuple[()] = ()
-        """Its guide and its place there, once it has one."""
-        self.fetch: Callable[[Sequence[Claims]], Awaitable[None]] | None = None
+        self.lane: Lanes = ()
+        """Where its ids are marked, once they are."""
+        self.fetch: Callable[[Sequence[Sought]], Awaitable[None]] | None = None
         """While its file has gaps, this fills those that searches for some claims read. Nothing else may read it."""
 
-    def needed_blocks(self, asked: Sequence[Claims], are_present: Mask, block_bits: int) -> I64:
+    def needed_blocks(self, asked: Sequence[Sought], are_present: Mask, block_bits: int) -> I64:
         """The absent blocks of its file that these searches read first. Those may lead to more. Raises `Damaged`."""
         states = are_present.astype(np.uint8)
         try:
             for claims in asked:
-                _native.survey(self.native, *claims, block_bits, states)
+                _native.survey(self.native, claims, block_bits, states)
         except _native.Damaged:
             raise Damaged(self.path) from None
         return np.flatnonzero(states > 1)

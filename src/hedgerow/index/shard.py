@@ -15,23 +15,22 @@ import numpy as np
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches
 from hedgerow.format.records import PART_PRODUCER
-from hedgerow.format.segment import CLAIM, Segment
+from hedgerow.format.segment import Segment
 from hedgerow.index import chain, checkpoints, cover, crowds, run, table
 from hedgerow.index.chain import Piece, Search, Sources
 from hedgerow.index.checkpoints import checkpoint
 from hedgerow.index.cover import Cover, Merge
-from hedgerow.index.feed import Feed
+from hedgerow.index.feed import Fed, Feed
 from hedgerow.index.guides import Guides, guided_sizes
 from hedgerow.index.interface import Index
-from hedgerow.index.run import Damaged, Extent, Run
+from hedgerow.index.run import Damaged, Extent, Run, Sought
 from hedgerow.index.slots import ALL, Slots
-from hedgerow.index.table import Arrival, Memtable
+from hedgerow.index.table import Arrival, Memtable, size_of
 from hedgerow.index.twins import Families, Signatures, signature
 from hedgerow.index.unions import Unions
 from hedgerow.index.witness import Witness
 from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
-from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
 T = TypeVar("T")
@@ -58,7 +57,7 @@ class Written(NamedTuple):
     """A segment that looks for its rivals, up to a number."""
 
     object: str
-    claims: Claims
+    claims: Sought
     upto: int
 
 
@@ -147,7 +146,7 @@ class Shard(Index):
         async def look(sources: Sources, families: Families) -> _Answers:
             searches = [
                 Search(
-                    *claims,
+                    claims,
                     sources.without_rivals_of(name, last),
                     True,
                     crowds.CROWD,
@@ -158,13 +157,13 @@ class Shard(Index):
             if self._unions.are_due:
                 self._start(self._unite)
             searches += [
-                Search(*claims, crowd=crowds.CROWD, sieve=self._unions.sieve_for_reader(sources, claims))
+                Search(claims, crowd=crowds.CROWD, sieve=self._unions.sieve_for_reader(sources, claims))
                 for claims in probes
             ]
             found = await self._workshop.search(sources, searches)
             lacking = self._lost(sources)
 
-            def rivals(met: bytes, claims: Claims) -> list[int]:
+            def rivals(met: bytes, claims: Sought) -> list[int]:
                 if not (met or lacking):
                     return []
                 return families.with_twins({*memoryview(met).cast("q"), *_of_kind(lacking, claims)})
@@ -195,7 +194,7 @@ class Shard(Index):
         for path in self._files():
             self._unlink(path)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
-        self._unions = Unions(self._slots)
+        self._guides, self._unions = Guides(self._slots), Unions(self._slots)
         self._on_rebuild()
 
     async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
@@ -255,7 +254,7 @@ class Shard(Index):
             await self.advance()
 
     async def _ask(
-        self, upto: int, asked: Sequence[Claims], look: Callable[[Sources, Families], Awaitable[T]]
+        self, upto: int, asked: Sequence[Sought], look: Callable[[Sources, Families], Awaitable[T]]
     ) -> T:
         while True:
             await self.reach(upto)
@@ -348,9 +347,7 @@ class Shard(Index):
                 *(first, number - 1, saved - began, listed - saved, read - listed, now - read),
             )
 
-    async def _fill(
-        self, first: int, slots: Slots, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
-    ) -> int:
+    async def _fill(self, first: int, slots: Slots, entries: Sequence[Segment | None], claims: Fed) -> int:
         """Put as many of these segments as it can into one table, and say how many."""
         if not entries:
             return 0
@@ -362,10 +359,11 @@ class Shard(Index):
             return 0
         self._filling = filling
         try:
-            size = sum(len(each.claims) for each in arrivals) // CLAIM.itemsize
+            size = sum([size_of(each.claims) for each in arrivals])
             links = not self.is_standby
             size += filling.unlinked * links
-            filling.count_in(arrivals, await self._workshop.run(size, filling.insert, arrivals, links))
+            inserted = await self._workshop.run(size, filling.insert, arrivals, links)
+            filling.count_in(arrivals := arrivals[: len(inserted)], inserted)
         finally:
             self._filling = None
         if families is not self._families:
@@ -387,9 +385,7 @@ class Shard(Index):
             it.is_sealed = True
             self._arrange()
 
-    def _arrivals(
-        self, filling: Memtable, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
-    ) -> list[Arrival]:
+    def _arrivals(self, filling: Memtable, entries: Sequence[Segment | None], claims: Fed) -> list[Arrival]:
         arrivals, coming = [], dict[bytes, int]()
         room, segments = filling.room_left()
         for number, entry in enumerate(entries[:segments], filling.last + 1):
@@ -398,7 +394,7 @@ class Shard(Index):
                 arrivals.append(Arrival(stored, entry.claims_ids, signed, entry.object, 0, checkpoint(entry)))
                 self._signatures.note(signed)
                 coming.setdefault(signed, number if signed else 0)
-                room -= len(stored) // CLAIM.itemsize
+                room -= size_of(stored)
             elif not entry:
                 arrivals.append(Arrival())
             elif number in claims:
@@ -447,11 +443,12 @@ class Shard(Index):
             while scratch and (oldest := self._due_to_save()):
                 oldest.is_sealed = True
                 durable = oldest.size > _UNSYNCED_CLAIMS
-                self._use(
-                    await self._workshop.in_thread(
-                        chain.write, [oldest], oldest.slots, scratch, durable=durable
-                    )
+                lane = self._guides.lane_for(oldest)
+                saved = await self._workshop.in_thread(
+                    chain.write, [oldest], oldest.slots, scratch, durable=durable, lane=lane
                 )
+                self._guides.note_saved(saved, lane)
+                self._use(saved)
                 self._start(self._merge)
                 if self._is_lasting:
                     if self._freeing:
@@ -466,24 +463,23 @@ class Shard(Index):
                 began = monotonic()
                 collected = await self._collected_in(merge)
                 needed = self._cover.needed_after(merge)
-                self._use(
-                    await asyncio.to_thread(
-                        chain.write, *merge, scratch, durable=True, collected=collected, needed=needed
-                    )
+                merged = await asyncio.to_thread(
+                    chain.write, *merge, scratch, durable=True, collected=collected, needed=needed
                 )
+                self._guides.note_merged(merged, merge.runs)
+                self._use(merged)
                 self._families.forget(collected)
                 if self._is_lasting:
                     await asyncio.sleep((monotonic() - began) * _REST)
 
     async def _guide(self) -> None:
-        while not self._is_sparse and (due := self._guides.assign(self._whole_runs())):
-            guide, runs = due
-            for each in runs:
-                try:
-                    await asyncio.to_thread(guide.add, each)
-                except Damaged as damage:
-                    self._drop(damage)
-                self._arrange()
+        while not self._is_sparse:
+            try:
+                if not await self._guides.extend(self._whole_runs):
+                    return
+            except Damaged as damage:
+                self._drop(damage)
+            self._arrange()
 
     async def _unite(self) -> None:
         while self._unions.are_due:
@@ -614,7 +610,7 @@ class Shard(Index):
                 fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep it past our close.
 
 
-def _of_kind(lacking: Mapping[int, bool], claims: Claims) -> list[int]:
+def _of_kind(lacking: Mapping[int, bool], claims: Sought) -> list[int]:
     return [number for number, claims_ids in lacking.items() if claims_ids == claims.exact]
 
 

@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, Squeezed
+from hedgerow.format.segment import CLAIM
 from hedgerow.index import _native
 from hedgerow.index.checkpoints import Checkpoints, claims_ids
 from hedgerow.index.slots import ALL, Slots
@@ -38,12 +39,17 @@ class Room(NamedTuple):
 class Arrival(NamedTuple):
     """A segment, as a table takes it. A twin has a holder for its claims, and a collected or lost one has nothing."""
 
-    claims: Bytes = b""
+    claims: Bytes | Squeezed = b""
     exact: bool = True
     signature: bytes = b""
     object: str = ""
     holder: int = 0
     checkpoint: int = 0
+
+
+def size_of(claims: Bytes | Squeezed) -> int:
+    """How many these are, squeezed or packed."""
+    return claims.size if isinstance(claims, Squeezed) else len(claims) // CLAIM.itemsize
 
 
 def room_in(claims: int) -> Room:
@@ -83,6 +89,7 @@ class Memtable:
 
     def __init__(self, first: int, slots: Slots = ALL, room: Room | None = None) -> None:
         self.first, self.last, self.slots, self.size = first, first - 1, slots, 0
+        self.id_count = 0
         self.unlinked = 0
         """About how many of its claims the next probe would have to hash first."""
         self.is_sealed = False
@@ -143,7 +150,8 @@ class Memtable:
     def insert(self, arrivals: Sequence[Arrival], links: bool = True) -> list[tuple[int, bool]]:
         """Take the claims of the next segments, in any thread, while others probe. `count_in` must follow.
 
-        Unless it `links` them, they are only appended, which is all that a run needs.
+        Unless it `links` them, they are only appended, which is all that a run needs. If one cannot be taken, it
+        stops there, and raises only if that is the first.
         """
         inserted = _native.add(
             self.native, self.last + 1 - self.first, [each[:2] for each in arrivals], links
@@ -157,10 +165,11 @@ class Memtable:
         self.unlinked = 0
 
     def count_in(self, arrivals: Sequence[Arrival], inserted: Sequence[tuple[int, bool]]) -> None:
-        for (_, _, signature, name, holder, checkpoint), (added, are_new) in zip(
+        for (_, exact, signature, name, holder, checkpoint), (added, are_new) in zip(
             arrivals, inserted, strict=True
         ):
             self.size += added
+            self.id_count += added * exact
             self.last += 1
             self._checkpoints.append(checkpoint)
             if checkpoint < 0:

@@ -10,10 +10,10 @@ from dataclasses import dataclass
 from time import monotonic
 from weakref import WeakKeyDictionary, WeakSet
 
-from hedgerow.format.claims import Claims
+from hedgerow.format.claims import Squeezed
 from hedgerow.index import _native
 from hedgerow.index.chain import Sieve, Sources
-from hedgerow.index.run import Damaged, Parts, Run, new_seed
+from hedgerow.index.run import Damaged, Parts, Run, Sought, new_seed
 from hedgerow.index.slots import Slots
 from hedgerow.util.memory_files import memory_file
 
@@ -85,7 +85,7 @@ class Unions:
     def size_bytes(self) -> int:
         return sum(each.union.size_bytes for each in self._regions.values() if each.union)
 
-    def sieve(self, sources: Sources, claims: Claims) -> Sieve | None:
+    def sieve(self, sources: Sources, claims: Sought) -> Sieve | None:
         """For the claims of one segment."""
         if (number := _region_of(claims)) is None or not sources.runs_with_values:
             return None
@@ -96,12 +96,12 @@ class Unions:
             sieve, depth = union.sieve(sources)
         else:
             sieve, depth = None, max(0, _depth(sources.runs_with_values, self._slots) - 1)
-        region.needless_looks += depth * (len(claims.keys) + _LOOKS_A_RUN)
+        region.needless_looks += depth * (claims.size + _LOOKS_A_RUN)
         if region.needless_looks > LEAST_LOOKS + (union.word_count // _WORDS_A_LOOK if union else 0):
             self._due[number] = region
         return sieve
 
-    def sieve_for_reader(self, sources: Sources, claims: Claims) -> Sieve | None:
+    def sieve_for_reader(self, sources: Sources, claims: Sought) -> Sieve | None:
         """A reader uses the union that writers have, and neither makes nor keeps one."""
         region = None if (number := _region_of(claims)) is None else self._regions.get(number)
         return region.union.sieve(sources)[0] if region and region.union else None
@@ -125,9 +125,11 @@ class Unions:
             del self._due[number]
 
 
-def _region_of(claims: Claims) -> int | None:
+def _region_of(claims: Sought) -> int | None:
     """That of the first. A search that strays from it does without the union."""
-    return None if claims.exact or not len(claims.keys) else _native.word(int(claims.keys[0])) >> REGION_BITS
+    if claims.exact or not claims.size:
+        return None
+    return (claims.seed if isinstance(claims, Squeezed) else _native.word(int(claims.keys[0]))) >> REGION_BITS
 
 
 def _depth(runs: Iterable[Run], slots: Slots) -> float:

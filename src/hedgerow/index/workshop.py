@@ -56,7 +56,7 @@ class Workshop:
 
     async def search(self, sources: Sources, searches: list[Search]) -> list[bytes | None]:
         """Those of one turn of the loop go to the threads together."""
-        if self._is_cheap(claims := sum([len(each.keys) for each in searches])):
+        if self._is_cheap(claims := sum([each.claims.size for each in searches])):
             return self._inline(sources.search, searches)
         loop = asyncio.get_running_loop()
         if not self._waiting:

@@ -9,8 +9,6 @@ import numpy as np
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.protocol import Answers, Crowd, Found, Questions, Rivals
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import Claims
-from hedgerow.format.segment import CLAIM
 from hedgerow.index.shard import Shard, Written
 from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import offload, spawn
@@ -68,13 +66,10 @@ class Answerer:
             raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
 
     def _written(self, asked: Rivals) -> Written:
-        segment = asked.segment
-        if (packed := self._feed.asked_about(asked.number, segment)) is None:
+        self._feed.learn(asked.number, segment := asked.segment)
+        if (claims := self._feed.heard(segment)) is None:
             raise Absent("it has not heard those claims")
-        stored = np.frombuffer(packed, CLAIM)
-        return Written(
-            segment.object, Claims(stored["key"], stored["detail"], segment.claims_ids), asked.upto
-        )
+        return Written(segment.object, claims, asked.upto)
 
     async def _run_rounds(self) -> None:
         """It runs for just as long as any message waits."""

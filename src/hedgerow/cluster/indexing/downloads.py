@@ -12,9 +12,9 @@ import numpy as np
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.errors import Unavailable
 from hedgerow.format import index_runs
-from hedgerow.format.claims import I64, Claims, Mask
+from hedgerow.format.claims import I64, Mask
 from hedgerow.format.index_runs import StoredRun
-from hedgerow.index.run import HEADER_BYTES, Damaged, Run
+from hedgerow.index.run import HEADER_BYTES, Damaged, Run, Sought
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.util.tasks import map_limited, spawn
@@ -98,7 +98,7 @@ class Download:
         with suppress(OSError):
             self._scratch.unlink()
 
-    async def _fetch_for(self, asked: Sequence[Claims]) -> None:
+    async def _fetch_for(self, asked: Sequence[Sought]) -> None:
         bits = index_runs.BLOCK_BITS
         while len(needed := self.run.needed_blocks(asked, self._are_present, bits)):
             if not self._lanes.is_open.is_set():

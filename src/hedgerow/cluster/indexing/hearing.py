@@ -9,11 +9,11 @@ from hedgerow.cluster.indexing.helping import Helpers, Orders
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, words_producer
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import unsqueeze
+from hedgerow.format.claims import Squeezed
 from hedgerow.format.segment import Segment
-from hedgerow.index.feed import Feed, Log, count_in
+from hedgerow.index.feed import Fed, Feed, Log, count_in
 from hedgerow.index.slots import Slots
-from hedgerow.storage.objects import Bytes
+from hedgerow.index.table import size_of
 from hedgerow.util.tasks import Cache, map_limited
 
 _HEARD_BYTES = 256 << 20
@@ -40,8 +40,6 @@ class HearingFeed(Feed):
         self._heard: Cache[bytes] = Cache(_HEARD_BYTES)
         self._passed: Cache[bytes] = Cache(_PASSED_BYTES)
         """By object: the squeezed claims still to be taken in, and those that may yet be asked about."""
-        self._unsqueezed: dict[str, Bytes] = {}
-        """By object: the packed claims of the known entries that questions have brought."""
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
         self._is_outdated = False
@@ -77,16 +75,9 @@ class HearingFeed(Feed):
             self._news.set()
         self.wanted = max(self.wanted, upto)
 
-    def asked_about(self, number: int, segment: Segment) -> Bytes | None:
-        """`heard`, for a question that also brings the entry."""
-        self.learn(number, segment)
-        if (packed := self.heard(segment)) and number in self._known:
-            self._unsqueezed[segment.object] = packed
-        return packed
-
-    def heard(self, segment: Segment) -> Bytes | None:
-        """Its packed claims in all of the share's slots."""
-        return self._packed(segment, self._heard.get(segment.object) or self._passed.get(segment.object))
+    def heard(self, segment: Segment) -> Squeezed | None:
+        """Its claims in all of the share's slots."""
+        return self._counted(segment, self._heard.get(segment.object) or self._passed.get(segment.object))
 
     async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
         """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""
@@ -121,8 +112,7 @@ class HearingFeed(Feed):
     async def _read_blocks(self, starts: range) -> None:
         async def read(start: int) -> None:
             for number, entry in enumerate((await self.log.read(start, BLOCK))[:BLOCK], start):
-                if known := self._known.pop(number, (None,))[0]:
-                    self._unsqueezed.pop(known.object, None)
+                self._known.pop(number, None)
                 self.learn(number, entry)
 
         await map_limited(read, starts)
@@ -132,19 +122,19 @@ class HearingFeed(Feed):
         self._is_outdated |= bool(erased)
         return erased
 
-    async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
+    async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> Fed:
         """As far as they have been heard. Only overdue ones are fetched."""
         while segments:
-            found: dict[int, Bytes | None] = {}
+            found: Fed = {}
             overdue, left = {}, 0.0
             for number, segment in segments.items():
-                if (heard := self._unsqueezed.get(segment.object) or self.heard(segment)) is not None:
+                if (heard := self.heard(segment)) is not None:
                     found[number] = heard
                 elif (left := self._patience(number)) <= 0:
                     overdue[number] = segment
                 else:
                     break
-            self.is_live |= any(found.values())
+            self.is_live = self.is_live or any(it and size_of(it) for it in found.values())
             if found or overdue:
                 return await self._with_fetched(found, overdue, slots)
             self._news.clear()
@@ -153,13 +143,13 @@ class HearingFeed(Feed):
                     await self._news.wait()
         return {}
 
-    async def _with_fetched(
-        self, found: dict[int, Bytes | None], segments: Mapping[int, Segment], slots: Slots
-    ) -> dict[int, Bytes | None]:
+    async def _with_fetched(self, found: Fed, segments: Mapping[int, Segment], slots: Slots) -> Fed:
         if not segments:
             return found
         given = await self._orders.fill(segments, self._overdue_from(max(segments) + 1))
-        found |= {at: self._packed(it, given[it.object]) for at, it in segments.items() if it.object in given}
+        found |= {
+            at: self._counted(it, given[it.object]) for at, it in segments.items() if it.object in given
+        }
         left = {at: it for at, it in segments.items() if at not in found}
         try:
             return found | await super().all_claims(left, slots)
@@ -168,10 +158,9 @@ class HearingFeed(Feed):
                 raise
             return found
 
-    def _packed(self, segment: Segment, squeezed: bytes | None) -> Bytes | None:
-        if not (count := count_in(segment, self._slots)):
-            return b""
-        return unsqueeze(words_producer(segment), squeezed, count) if squeezed else None
+    def _counted(self, segment: Segment, squeezed: bytes | None) -> Squeezed | None:
+        size = count_in(segment, self._slots)
+        return Squeezed.of(words_producer(segment), squeezed or b"", size) if squeezed or not size else None
 
     def _known_from(self, first: int) -> list[Segment | None]:
         known = takewhile(self._known.__contains__, range(first, first + _ROUND_ENTRIES))
@@ -198,11 +187,9 @@ class HearingFeed(Feed):
         """Note that the segments before this one have been taken in. Returns how many of them were not before."""
         if not self._first <= first < self._first + _KNOWN_ENTRIES:
             self._known.clear()
-            self._unsqueezed.clear()
             self.is_live = False
         passed = [self._known.pop(number, None) for number in range(self._first, first if self._known else 0)]
         for name in [each[0].object for each in passed if each and each[0]]:
-            self._unsqueezed.pop(name, None)
             if claims := self._heard.get(name):
                 self._heard.discard(name)
                 _keep(self._passed, name, claims)

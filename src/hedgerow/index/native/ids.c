@@ -16,8 +16,7 @@
 #define SPILL_WINDOW 256
 
 typedef struct { u16 tags[LINE_TAGS], count; u32 start, check; } Tags;
-typedef struct { const Query *query; u32 start, matches; } Pass;
-typedef struct { const Query *query; u64 offset; } Spill;
+typedef struct { const u8 *line; u32 query, source, start, matches; } Pass; /* `line` is that of its first entry. */
 typedef struct { u64 hash, place; } Entry;
 
 void ids_lay_out(Run *run) {
@@ -40,10 +39,6 @@ void ids_lay_out(Run *run) {
     shape->end = shape->spilled_at + run->header.spilled_lines * LINE_BYTES;
 }
 
-static inline u64 tags_offset(const Run *run, u64 key) {
-    return run->ids.tags_at + line_of(run, run->ids.lines, key) * LINE_BYTES;
-}
-
 static inline u64 tag_count(const Tags *line) { return line->count == SPILLS ? SPILLING_TAGS : line->count; }
 
 static inline u64 next_offset(const Run *run, const Tags *line) {
@@ -51,19 +46,7 @@ static inline u64 next_offset(const Run *run, const Tags *line) {
 }
 
 /* A bit for each of the line's tags that equals this one. */
-static inline u32 matching(const Tags *line, u16 tag) {
-    typedef u16 Lanes __attribute__((vector_size(16)));
-    typedef u64 Halves __attribute__((vector_size(16)));
-    const Lanes bits = {1, 2, 4, 8, 16, 32, 64, 128};
-    u32 found = 0;
-    for (int half = 0; half < 2; half++) {
-        Lanes lanes[2];
-        memcpy(lanes, (const u8 *)line + half * sizeof lanes, sizeof lanes);
-        Halves set = (Halves)(((Lanes)(lanes[0] == tag) & bits) | ((Lanes)(lanes[1] == tag) & bits << 8));
-        found |= (set[0] | set[1]) * 0x0001000100010001 >> 48 << 16 * half;
-    }
-    return low_bits(found, tag_count(line));
-}
+static inline u32 matching(const Tags *line, u16 tag) { return low_bits(equal_halfwords(line, UINT16_MAX, tag), tag_count(line) % 32); }
 
 /* Where the line of an entry lies among the entries, and where the entry itself does. */
 static inline u64 entry_line(const IdShape *shape, u64 index) { return scaled(index, shape->reciprocal) * LINE_BYTES; }
@@ -99,93 +82,106 @@ static inline u64 place_of(const IdShape *shape, u64 first, u64 address) {
 
 /* ---- Probing ---- */
 
+static inline const u8 *entry_line_of(const Run *run, u64 index) { return run->mapping + run->ids.entries_at + entry_line(&run->ids, index); }
+
 /* Reads a line of tags, and notes what must be read next. It has no branch that depends on the query. */
-static inline int visit(const Run *run, const Query *query, u64 offset, Pass **pass, Spill **spill) {
+static inline int read_tags(const Run *run, const Query *query, Visit visit, Pass **pass, Visit **spill) {
     Tags line;
-    memcpy(&line, run->mapping + offset, sizeof line);
+    u64 offset = visit.line - run->mapping;
+    if (offset >= run->ids.end) return 0;
+    memcpy(&line, visit.line, sizeof line);
     if (!is_sound(run->header.seed, offset, &line)) return 0;
     u32 matches = matching(&line, query->detail);
-    **pass = (Pass){query, line.start, matches};
+    **pass = (Pass){entry_line_of(run, (u64)line.start + __builtin_ctz(matches | 1U << 31)), visit.query, visit.source, line.start, matches};
     *pass += matches != 0;
-    **spill = (Spill){query, next_offset(run, &line)};
+    **spill = (Visit){run->mapping + next_offset(run, &line), visit.query, visit.source};
     *spill += line.count == SPILLS;
     return 1;
 }
 
-static int search_tags(const Run *run, const Queries *queries, Probe *probe) {
-    size_t count = queries->end - queries->first;
-    Pass *pass = reserve(&probe->passes, count * sizeof(Pass));
-    Spill *spills = reserve(&probe->spills, count * sizeof(Spill)), *spill = spills;
-    if (!pass || !spills) return FAILED;
-    for (size_t i = 0; i < count; i++) {
-        PREFETCH_AHEAD(i, count, run->mapping + tags_offset(run, queries->first[i].key));
-        const Query *query = queries->first + i;
-        if (!visit(run, query, tags_offset(run, query->key), &pass, &spill)) return DAMAGED;
-    }
-    while (end_at(&probe->passes, pass), count = spill - spills) {
-        if (!(pass = reserve(&probe->passes, count * sizeof(Pass)))) return FAILED;
-        spill = spills;
-        for (size_t i = 0; i < count; i++) {
-            PREFETCH(i, count, run->mapping + spills[i].offset);
-            Spill next = spills[i];
-            if (next.offset >= run->ids.end || !visit(run, next.query, next.offset, &pass, &spill)) return DAMAGED;
+static inline void read_line_ahead(const Probe *probe, u32 source, const u8 *line) {
+    const Run *run = probe->sources[source].run;
+    read_ahead(run, line - run->mapping, LINE_BYTES);
+}
+
+/* Those of all runs go through one loop, so that their misses overlap. A visit's spill takes the place of an earlier visit. */
+FOR_EACH_PROCESSOR static int search_tags(Probe *probe, const Query *queries) {
+    const Source *sources = probe->sources;
+    Visit *visits = (Visit *)probe->visits.bytes, *spill;
+    for (size_t count = probe->visits.used / sizeof(Visit); count; count = spill - visits) {
+        Pass *pass = reserve(&probe->passes, (count + 1) * sizeof(Pass));
+        if (!pass) return FAILED;
+        spill = visits;
+        for (size_t start = 0, stop; start < count; start = stop) {
+            stop = Py_MIN(count, start + BATCH);
+            for (size_t i = start; probe->is_cold && i < stop; i++) read_line_ahead(probe, visits[i].source, visits[i].line);
+            u64 began = nanoseconds();
+            for (size_t i = start; i < stop; i++) {
+                PREFETCH_AHEAD(i, count, visits[i].line);
+                Visit visit = visits[i];
+                if (!read_tags(sources[visit.source].run, queries + visit.query, visit, &pass, &spill)) return probe->culprit = visit.source, DAMAGED;
+            }
+            probe->is_cold = was_slow(began, stop - start);
         }
+        end_at(&probe->passes, pass);
     }
     return DONE;
 }
 
-static inline u64 first_line(const IdShape *shape, const Pass *pass) {
-    return shape->entries_at + entry_line(shape, (u64)pass->start + __builtin_ctz(pass->matches));
-}
-
-static int search_entries(const Source *source, const Pass *passes, size_t count, Probe *probe) {
-    const Run *run = source->run;
-    const IdShape shape = run->ids;
-    Claim *out = reserve(probe->found, count * LINE_TAGS * sizeof(Claim));
-    if (!out) return FAILED;
-    for (size_t i = 0; probe->is_cold && i < count; i++) read_ahead(run, first_line(&shape, passes + i), LINE_BYTES);
-    u64 began = nanoseconds();
-    for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, run->mapping + first_line(&shape, passes + i));
-        const Pass *pass = passes + i;
-        const Query *query = pass->query;
-        u64 checked = 0; /* The entries of a crowd share lines. */
-        for (u32 left = pass->matches; left; left &= left - 1) {
-            u64 index = (u64)pass->start + __builtin_ctz(left), offset = shape.entries_at + entry_line(&shape, index);
-            if (offset >= shape.spilled_at) return DAMAGED;
-            Entry entry = load_entry(&shape, run->mapping + shape.entries_at + entry_offset(&shape, index));
-            if (offset != checked && !is_sound(run->header.seed, checked = offset, run->mapping + offset)) return DAMAGED;
-            *out = (Claim){query->position, query->detail, address_of(&shape, run->first, entry.place)};
-            out += (entry.hash == entry_hash(&shape, query->key, query->detail)) & (out->address >= source->floor);
+FOR_EACH_PROCESSOR static int search_entries(Probe *probe, const Query *queries) {
+    const Source *sources = probe->sources;
+    const Pass *passes = (Pass *)probe->passes.bytes;
+    for (size_t start = 0, stop, count = probe->passes.used / sizeof(Pass); start < count; start = stop) {
+        stop = Py_MIN(count, start + BATCH);
+        Claim *out = reserve(probe->found, (stop - start) * LINE_TAGS * sizeof(Claim));
+        if (!out) return FAILED;
+        for (size_t i = start; probe->is_cold && i < stop; i++) read_line_ahead(probe, passes[i].source, passes[i].line);
+        u64 began = nanoseconds();
+        for (size_t i = start; i < stop; i++) {
+            PREFETCH_AHEAD(i, count, passes[i].line);
+            const Pass pass = passes[i];
+            const Query query = queries[pass.query];
+            const Run *run = sources[pass.source].run;
+            const IdShape *shape = &run->ids;
+            u64 checked = 0; /* The entries of a crowd share lines. */
+            for (u32 left = pass.matches; left; left &= left - 1) {
+                u64 index = (u64)pass.start + __builtin_ctz(left), offset = shape->entries_at + entry_line(shape, index);
+                if (offset >= shape->spilled_at) return probe->culprit = pass.source, DAMAGED;
+                Entry entry = load_entry(shape, run->mapping + shape->entries_at + entry_offset(shape, index));
+                if (offset != checked && !is_sound(run->header.seed, checked = offset, run->mapping + offset))
+                    return probe->culprit = pass.source, DAMAGED;
+                u64 address = address_of(shape, run->first, entry.place);
+                int is_match = (entry.hash == entry_hash(shape, query.key, query.detail)) & (address >= sources[pass.source].floor);
+                *out = (Claim){query.position, query.detail, address};
+                out += is_match;
+            }
         }
+        probe->is_cold = was_slow(began, stop - start);
+        end_at(probe->found, out);
     }
-    probe->is_cold = was_slow(began, count);
-    end_at(probe->found, out);
     return DONE;
 }
 
-static int survey(const Run *run, const Queries *queries, const Blocks *blocks) {
+int ids_survey(const Run *run, const Queries *queries, const Blocks *blocks) {
     for (const Query *query = queries->first; query < queries->end; query++) {
         Pass pass;
-        Spill spill = {query, tags_offset(run, query->key)}, *spill_end = &spill + 1;
-        while (spill_end > &spill && !lacks(blocks, spill.offset, LINE_BYTES)) {
+        Visit visit = {run->mapping + tags_offset(run, query->key)}, *spill_end = &visit + 1;
+        while (spill_end > &visit && !lacks(blocks, visit.line - run->mapping, LINE_BYTES)) {
             Pass *pass_end = &pass;
-            spill_end = &spill;
-            if (spill.offset >= run->ids.end || !visit(run, query, spill.offset, &pass_end, &spill_end)) return DAMAGED;
-            for (; pass.matches; pass.matches &= pass.matches - 1) lacks(blocks, first_line(&run->ids, &pass), LINE_BYTES);
+            spill_end = &visit;
+            if (!read_tags(run, query, visit, &pass_end, &spill_end)) return DAMAGED;
+            for (; pass.matches; pass.matches &= pass.matches - 1)
+                lacks(blocks, entry_line_of(run, (u64)pass.start + __builtin_ctz(pass.matches)) - run->mapping, LINE_BYTES);
         }
     }
     return DONE;
 }
 
-int ids_probe(const Source *source, const Queries *queries, Probe *probe) {
-    if (probe->blocks) return survey(source->run, queries, probe->blocks);
+int ids_probe(Probe *probe, const Query *queries) {
     probe->passes.used = 0;
-    int outcome = search_tags(source->run, queries, probe);
-    const Pass *pass = (Pass *)probe->passes.bytes, *end = pass + probe->passes.used / sizeof(Pass);
-    for (size_t count; outcome == DONE && pass < end; pass += count)
-        outcome = search_entries(source, pass, count = Py_MIN(batch_size(probe), (size_t)(end - pass)), probe);
-    return outcome;
+    int outcome = search_tags(probe, queries);
+    probe->visits.used = 0;
+    return outcome == DONE ? search_entries(probe, queries) : outcome;
 }
 
 /* ---- Writing ---- */
@@ -215,7 +211,7 @@ static int gather_tags(Writer *writer, const Run *run, u64 low, u64 high) {
     return outcome;
 }
 
-int ids_gather(Writer *writer, const Run *run, u64 low, u64 high) {
+FOR_EACH_PROCESSOR int ids_gather(Writer *writer, const Run *run, u64 low, u64 high) {
     const IdShape shape = run->ids;
     size_t before = writer->claims.used;
     int outcome = gather_tags(writer, run, low, high);
@@ -260,7 +256,7 @@ static int append_tags(Writer *writer, const u16 *tags, u64 start, u64 count) {
 }
 
 /* Sorts the gathered claims into their lines by counting. */
-int ids_append(Writer *writer, u64 low, u64 high) {
+FOR_EACH_PROCESSOR int ids_append(Writer *writer, u64 low, u64 high) {
     const IdShape shape = writer->run.ids;
     const Claim *claims = (Claim *)writer->claims.bytes;
     size_t count = writer->claims.used / sizeof(Claim);

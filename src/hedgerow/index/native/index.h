@@ -5,6 +5,7 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <string.h>
+#include "../../format/squeezed.h"
 
 typedef uint8_t u8;
 typedef uint16_t u16;
@@ -16,6 +17,13 @@ typedef uint64_t u64;
 #define SLOTS (1 << SLOT_BITS)
 #define DETAIL_BITS 22 /* Of an id's detail, only these count. */
 #define ODD 0x9e3779b97f4a7c15
+
+/* For the hot loops. With BMI2 and AVX2, their many shifts and comparisons take far fewer instructions. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v3", "default"), flatten))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
 
 /* The time goes on misses of the cache and the TLB. A prefetch that misses the TLB holds up the instructions after it,
  * so such misses overlap only in a loop that does nothing else. Put this first in a loop of `i` from 0 to `count`.
@@ -29,10 +37,11 @@ typedef uint64_t u64;
     for (size_t step = 0; step < length; step++) __builtin_prefetch(burst[step]); } while (0)
 
 /* The same for a loop whose steps take as long as their misses. It keeps ahead, so that work and misses overlap. */
-#define STRIDE 16
+#define STRIDE 32
+#define AHEAD 32
 #define PREFETCH_AHEAD(i, count, address) do { \
     if (i % STRIDE) break; \
-    size_t start = i ? i + 2 * STRIDE : 0, stop = Py_MIN(i + 3 * STRIDE, count); \
+    size_t start = i ? i + AHEAD : 0, stop = Py_MIN(i + AHEAD + STRIDE, count); \
     for (size_t i = start; i < stop; i++) __builtin_prefetch(address); } while (0)
 
 enum { VALUES, IDS, KINDS };
@@ -41,17 +50,24 @@ enum { VALUES, IDS, KINDS };
 static inline u64 turned(u64 key) { return key << (64 - SLOT_BITS) | key >> SLOT_BITS; }
 static inline u32 slot_of(u64 key) { return key >> (64 - SLOT_BITS); }
 
-/* The word of a value's key, counted from its producer's seed. It undoes `_scramble` of format/claims.py. */
-static inline u64 word_of(u64 key) {
-    u64 word = key << SLOT_BITS | slot_of(key);
-    for (int round = 0; round < 2; round++) word = (word ^ word >> 32) * 0xF1DE83E19937733D;
-    return word ^ word >> 32;
-}
+/* The word of a value's key, counted from its producer's seed. A producer's words nearly always lie in one *region*. */
+static inline u64 word_of(u64 key) { return scramble(key << SLOT_BITS | slot_of(key), UNMIX); }
+#define REGION_BITS 50 /* As in ../unions.py. */
 
 typedef struct { u64 key, detail, address; } Claim;
 typedef struct { u64 key, detail, position; } Query;
 typedef struct __attribute__((packed)) { u64 key, detail; u16 position; } Stored; /* As in format/segment.py. */
 typedef struct { const Query *first, *end; int kind; } Queries;
+
+/* Claims as a caller gives them: in two columns, packed, or squeezed. */
+typedef struct {
+    enum { COLUMNS, PACKED, SQUEEZED } form;
+    int kind;
+    size_t count, bytes;
+    const u8 *data, *details; /* With columns, `data` has the keys. */
+    ptrdiff_t key_step, detail_step;
+    u64 seed;
+} Given;
 
 /* What a table or a run holds. */
 typedef struct {
@@ -61,7 +77,7 @@ typedef struct {
 } Contents;
 
 /* An outcome is one of these. FAILED comes with `errno`. */
-enum { DONE, FAILED, DAMAGED };
+enum { DONE, FAILED, DAMAGED, MALFORMED };
 
 static inline u64 mix(u64 a, u64 b) {
     __uint128_t product = (__uint128_t)a * b;
@@ -119,27 +135,30 @@ typedef struct {
     u64 first, last; /* Its segments. */
     u32 slots;
     u64 floor; /* Claims with a lower address are ignored, because the link before has them. */
-    Guide *guide; /* If it has one. */
-    int lane;
+    Guide *guide; /* If it has one, each of its ids has a mark there, in one of these lanes. */
+    u64 lanes;
     int is_checked; /* During this call, its file has been found whole, and SIGBUS is being caught. */
 } Source;
 
 /* The claims of one probe. */
 typedef struct {
-    const u8 *keys, *details;
-    ptrdiff_t key_step, detail_step;
-    size_t count;
-    int kind, skipped; /* The position of a source that need not be searched, or -1. */
+    Queries queries;
+    u32 slots;   /* All that they are in. */
+    int skipped; /* The position of a source that need not be searched, or -1. */
     /* If there is a union, it has the coverage from word `low` to `high` of each source whose byte is set in `united`. */
     Run *union_run;
     u64 low, high;
     const char *united;
 } Asked;
 
-/* sort.c */
-int sort_claims(Claim *claims, size_t count, Buffer *scratch);
+/* given.c. It replaces what `queries` had. A claim's position is its place among them, unless they are a segment's. */
+int read_given(const Given *given, Buffer *queries, u32 *slots);
+
+/* sort.c. It spoils `from`. */
+int sort_claims(Claim *from, Claim *to, size_t count, Buffer *scratch);
 
 /* table.c */
+#define VALUE_PARTS 32
 void *map_zeros(size_t bytes);
 Table *table_new(u32 capacity_bits);
 void table_free(Table *table);
@@ -149,25 +168,28 @@ int table_reserve(Table *table, size_t claims);
 void table_clear(Table *table, u32 slots, int faults_in);
 const Contents *table_contents(const Table *table);
 u32 table_part_bits(const Table *table);
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new);
+Py_ssize_t table_add(Table *table, u32 segment, const Queries *claims, int links, int *are_new);
 void table_link(Table *table);
-int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims);
+int table_gather_ids(const Source *source, u64 low, u64 high, Buffer *claims);
+u32 table_value_stretches(const Table *table, int slot);
+int table_gather_values(const Source *source, int slot, u32 stretch, Buffer *claims);
 int table_probe(const Source *source, const Queries *queries, Buffer *found);
 
-/* guide.c. `route` lists the places of the queries that each lane may have a match for. It gives each lane room for all. */
-#define LANES 16
+/* guide.c. `add` fills the lane of each source. `route` lists the queries that any lane may have, and gives their number. */
+#define LANES 64
+typedef struct { u64 lanes, query; } Route;
 Guide *guide_new(u32 slots, u64 ids);
 void guide_free(Guide *guide);
 u32 guide_slots(const Guide *guide);
-int guide_add(Guide *guide, int lane, const Run *run);
-void guide_route(const Guide *guide, const Queries *queries, u32 *places, size_t counts[LANES]);
+void guide_add_claims(Guide *guide, int lane, const Claim *claims, size_t count);
+int guide_add(Guide *guide, const Source *sources, int count, int *culprit);
+size_t guide_route(const Guide *guide, const Query *queries, size_t count, Route *routes);
 
-/* run.c. On DAMAGED, `culprit` is the position of the source. */
+/* run.c */
 int run_open(int file, u64 first, u64 last, u32 slots, Run **run);
 int run_load(Run *run);
 void run_close(Run *run);
 const Contents *contents_of(const Source *source);
-int chain_probe(Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);
 
 /* write.c */
 typedef struct {
@@ -177,5 +199,7 @@ typedef struct {
     int has_entries; /* If not, it writes a union: no ids, and only the coverage of the words from `low` to `high`. */
     u64 low, high;
     Py_buffer dropped; /* A byte for each segment, which is set if its claims are to be left out. */
+    Guide *guide; /* If there is one, the ids fill the first of these lanes too. */
+    u64 lanes;
 } Inputs;
 int run_write(const Inputs *inputs, u64 seed, int file, int paced);

@@ -9,6 +9,7 @@ static const char TABLE[] = "table", RUN[] = "run", GUIDE[] = "guide";
 static int succeeded(int outcome, int culprit) {
     if (outcome == FAILED) errno == ENOMEM ? PyErr_NoMemory() : PyErr_SetFromErrno(PyExc_OSError);
     else if (outcome == DAMAGED) PyErr_Format(Damaged, "%d", culprit);
+    else if (outcome == MALFORMED) PyErr_Format(PyExc_ValueError, "squeezed claims are malformed");
     return outcome == DONE;
 }
 
@@ -28,12 +29,12 @@ static Source *parse_chain(PyObject *chain) {
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(chain); i++) {
         Source *each = sources + i;
         PyObject *handle;
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(chain, i), "OKKIK|O&i", &handle, &each->first, &each->last, &each->slots, &each->floor,
-                              as_guide, &each->guide, &each->lane)
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(chain, i), "OKKIK|O&K", &handle, &each->first, &each->last, &each->slots, &each->floor,
+                              as_guide, &each->guide, &each->lanes)
             || !(PyCapsule_IsValid(handle, RUN) ? as_run(handle, &each->run) : as_table(handle, &each->table)))
             return PyMem_Free(sources), NULL;
         if (!each->slots || each->slots & ~contents_of(each)->slots
-            || (each->guide && ((unsigned)each->lane >= LANES || each->slots & ~guide_slots(each->guide))))
+            || (each->guide && (!each->run || !each->lanes || each->slots & ~guide_slots(each->guide))))
             return PyMem_Free(sources), (Source *)PyErr_Format(PyExc_ValueError, "a source lacks its slots");
         each->floor <<= POSITION_BITS;
     }
@@ -70,35 +71,80 @@ static PyObject *free_released(PyObject *self, PyObject *nothing) {
     Py_RETURN_NONE;
 }
 
-typedef struct { Py_buffer stored; int exact, are_new; Py_ssize_t added; } Arrival;
+static int as_words(PyObject *array, Py_buffer *view) {
+    if (PyObject_GetBuffer(array, view, PyBUF_STRIDES) < 0) return 0;
+    if (view->ndim == 1 && view->itemsize == 8) return 1;
+    PyErr_Format(PyExc_ValueError, "claims are lists of 64-bit words");
+    return 0;
+}
 
+/* Claims, and the buffers that hold them. */
+typedef struct { Given given; Py_buffer data, details; } Lent;
+
+static void give_back(Lent *lent) { PyBuffer_Release(&lent->data); PyBuffer_Release(&lent->details); }
+
+/* From `Claims` or `Squeezed`, of format/claims.py. */
+static int as_lent(PyObject *claims, Lent *it) {
+    int exact;
+    Py_ssize_t count;
+    u64 seed;
+    if (PyTuple_Check(claims) && PyTuple_GET_SIZE(claims) == 4) {
+        if (!PyArg_ParseTuple(claims, "y*npK", &it->data, &count, &exact, &seed)) return 0;
+        it->given = (Given){SQUEEZED, exact ? IDS : VALUES, count, it->data.len, it->data.buf, .seed = seed};
+        return succeeded((size_t)count > 1 << POSITION_BITS ? MALFORMED : DONE, 0);
+    }
+    if (!PyArg_Parse(claims, "(O&O&p)", as_words, &it->data, as_words, &it->details, &exact)) return 0;
+    it->given = (Given){COLUMNS, exact ? IDS : VALUES, Py_MIN(it->data.shape[0], it->details.shape[0]), 0, it->data.buf, it->details.buf,
+                        it->data.strides[0], it->details.strides[0]};
+    return 1;
+}
+
+typedef struct { Lent lent; int are_new; Py_ssize_t added; } Arrival;
+
+static int parse_arrival(PyObject *tuple, Lent *it) {
+    PyObject *claims;
+    int exact;
+    if (!PyArg_ParseTuple(tuple, "Op", &claims, &exact)) return 0;
+    if (PyTuple_Check(claims)) return as_lent(claims, it) && succeeded(it->given.form == SQUEEZED ? DONE : MALFORMED, 0);
+    if (PyObject_GetBuffer(claims, &it->data, PyBUF_SIMPLE) < 0) return 0;
+    it->given = (Given){PACKED, exact ? IDS : VALUES, it->data.len / sizeof(Stored), it->data.len, it->data.buf};
+    return 1;
+}
+
+static inline Queries queries_in(const Buffer *read, int kind) { return (Queries){(Query *)read->bytes, (Query *)(read->bytes + read->used), kind}; }
+
+/* It stops before a segment that it cannot take, and only raises if that is the first. So the caller knows what was added. */
 static PyObject *add(PyObject *self, PyObject *args) {
     Table *table;
     PyObject *list, *result = NULL;
-    u32 segment;
+    u32 segment, slots;
     int links;
     if (!PyArg_ParseTuple(args, "O&IO!p", as_table, &table, &segment, &PyList_Type, &list, &links)) return NULL;
     Py_ssize_t count = PyList_GET_SIZE(list), parsed = 0, done = 0;
     Arrival *all = PyMem_Calloc(count + 1, sizeof(Arrival));
     if (!all) return PyErr_NoMemory();
-    while (parsed < count && PyArg_ParseTuple(PyList_GET_ITEM(list, parsed), "y*p", &all[parsed].stored, &all[parsed].exact)) parsed++;
+    while (parsed < count && parse_arrival(PyList_GET_ITEM(list, parsed), &all[parsed].lent)) parsed++;
     if (parsed == count) {
-        size_t bytes = 0;
+        size_t claims = 0;
         int outcome;
-        for (Py_ssize_t i = 0; i < count; i++) bytes += all[i].stored.len;
+        Buffer read = {0};
+        for (Py_ssize_t i = 0; i < count; i++) claims += all[i].lent.given.count;
         Py_BEGIN_ALLOW_THREADS
-        outcome = table_reserve(table, bytes / sizeof(Stored));
-        for (Arrival *it = all; outcome == DONE && done < count; it++, done++)
-            if ((it->added = table_add(table, segment + done, it->exact ? IDS : VALUES, it->stored.buf, it->stored.len, links, &it->are_new)) < 0) break;
+        outcome = table_reserve(table, claims);
+        for (Arrival *it = all; outcome == DONE && done < count && (outcome = read_given(&it->lent.given, &read, &slots)) == DONE; it++, done++) {
+            Queries queries = queries_in(&read, it->lent.given.kind);
+            if ((it->added = table_add(table, segment + done, &queries, links, &it->are_new)) < 0) break;
+        }
         Py_END_ALLOW_THREADS
-        if (succeeded(outcome, 0)) result = done == count ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "the table is full");
+        if (done || succeeded(outcome, 0)) result = done || !count ? PyList_New(done) : PyErr_Format(PyExc_ValueError, "the table is full");
+        free(read.bytes);
     }
-    for (Py_ssize_t i = 0; result && i < count; i++) {
+    for (Py_ssize_t i = 0; result && i < done; i++) {
         PyObject *outcome = Py_BuildValue("nN", all[i].added, PyBool_FromLong(all[i].are_new));
         if (outcome) PyList_SET_ITEM(result, i, outcome);
         else Py_CLEAR(result);
     }
-    while (parsed) PyBuffer_Release(&all[--parsed].stored);
+    for (Py_ssize_t i = 0; i < count; i++) give_back(&all[i].lent);
     PyMem_Free(all);
     return result;
 }
@@ -143,16 +189,20 @@ static PyObject *new_guide(PyObject *self, PyObject *args) {
     return succeeded(guide ? DONE : FAILED, 0) ? PyCapsule_New(guide, GUIDE, free_guide) : NULL;
 }
 
-static PyObject *fill_lane(PyObject *self, PyObject *args) {
-    Guide *guide;
-    Run *run;
-    int lane, outcome;
-    if (!PyArg_ParseTuple(args, "O&iO&", as_guide, &guide, &lane, as_run, &run)) return NULL;
-    if ((unsigned)lane >= LANES) return PyErr_Format(PyExc_ValueError, "there is no such lane");
+static PyObject *fill_lanes(PyObject *self, PyObject *args) {
+    PyObject *runs;
+    int outcome = DONE, culprit = 0;
+    Source *sources = PyArg_ParseTuple(args, "O!", &PyTuple_Type, &runs) ? parse_chain(runs) : NULL;
+    if (!sources) return NULL;
+    int count = PyTuple_GET_SIZE(runs);
+    for (int i = 0; i < count; i++)
+        if (!sources[i].guide || sources[i].guide != sources->guide) outcome = FAILED, errno = EINVAL;
     Py_BEGIN_ALLOW_THREADS
-    outcome = guide_add(guide, lane, run);
+    if (outcome == DONE) outcome = guide_add(sources->guide, sources, count, &culprit);
     Py_END_ALLOW_THREADS
-    return succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
+    PyObject *result = succeeded(outcome, culprit) ? Py_NewRef(Py_None) : NULL;
+    PyMem_Free(sources);
+    return result;
 }
 
 static PyObject *write_from(PyObject *chain, Inputs inputs, u64 seed, int file, int paced) {
@@ -173,7 +223,8 @@ static PyObject *write_run(PyObject *self, PyObject *args) {
     Inputs inputs = {.has_entries = 1, .high = UINT64_MAX};
     u64 seed;
     int file, paced;
-    if (!PyArg_ParseTuple(args, "O!Iy*Kip", &PyTuple_Type, &chain, &inputs.slots, &inputs.dropped, &seed, &file, &paced)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!Iy*Kip|O&K", &PyTuple_Type, &chain, &inputs.slots, &inputs.dropped, &seed, &file, &paced,
+                          as_guide, &inputs.guide, &inputs.lanes)) return NULL;
     PyObject *result = write_from(chain, inputs, seed, file, paced);
     PyBuffer_Release(&inputs.dropped);
     return result;
@@ -200,38 +251,27 @@ static PyObject *word(PyObject *self, PyObject *args) {
 
 typedef struct {
     Buffer found, numbers; /* `sift` relies on `found` being first. */
-    Py_buffer keys, details, left_out;
+    Lent lent;
+    Py_buffer left_out;
     Asked asked;
     int wants_numbers, is_crowded;
     u64 crowd, matches_left, *seen; /* `seen` has some of the numbers, so that few are repeated. */
     size_t sifted;
 } Search;
 
-static int as_words(PyObject *array, Py_buffer *view) {
-    if (PyObject_GetBuffer(array, view, PyBUF_STRIDES) < 0) return 0;
-    if (view->ndim == 1 && view->itemsize == 8) return 1;
-    PyErr_Format(PyExc_ValueError, "claims are lists of 64-bit words");
-    return 0;
-}
-
 static int parse_search(PyObject *tuple, Py_ssize_t source_count, Search *it) {
-    int exact, skipped;
     PyObject *sieve;
     Py_ssize_t flags;
     Asked *asked = &it->asked;
-    if (!PyArg_ParseTuple(tuple, "O&O&pipKy*O", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers,
-                          &it->crowd, &it->left_out, &sieve))
-        return 0;
-    *asked = (Asked){it->keys.buf, it->details.buf, it->keys.strides[0], it->details.strides[0],
-                     Py_MIN(it->keys.shape[0], it->details.shape[0]), exact ? IDS : VALUES, skipped};
+    if (!PyArg_ParseTuple(tuple, "O&ipKy*O", as_lent, &it->lent, &asked->skipped, &it->wants_numbers, &it->crowd, &it->left_out, &sieve)) return 0;
     if (sieve == Py_None) return 1;
     if (!PyArg_ParseTuple(sieve, "O&KKy#", as_run, &asked->union_run, &asked->low, &asked->high, &asked->united, &flags)) return 0;
     return flags == source_count || PyErr_Format(PyExc_ValueError, "the sieve is for other sources");
 }
 
-static size_t cells_in(const Asked *asked) {
-    size_t cells = asked->kind == IDS ? asked->count : 0;
-    for (size_t i = 0; asked->kind == VALUES && i < asked->count; i++) cells += __builtin_popcountll(load(asked->details + i * asked->detail_step));
+FOR_EACH_PROCESSOR static size_t cells_in(const Queries *queries) {
+    size_t cells = queries->kind == IDS ? queries->end - queries->first : 0;
+    for (const Query *query = queries->first; queries->kind == VALUES && query < queries->end; query++) cells += __builtin_popcountll(query->detail);
     return cells;
 }
 
@@ -259,30 +299,36 @@ static int sift(Buffer *found) {
     return DONE;
 }
 
-static int find(Source *sources, int count, Search *it, const Asked *asked, u64 most_matches, int *culprit) {
+static int find(Probe *probe, Search *it, const Asked *asked, u64 most_matches) {
     it->found.used = it->sifted = 0; it->found.most = SIFTED_BYTES; it->found.sift = sift;
     it->matches_left = most_matches;
-    int outcome = chain_probe(sources, count, asked, &it->found, culprit);
+    probe->found = &it->found;
+    int outcome = chain_probe(probe, asked);
     if (outcome == DONE) outcome = sift(&it->found);
     return it->is_crowded ? DONE : outcome;
 }
 
 /* A sample of a large search shows most crowds, for a small part of the cost. */
-static int run_search(Source *sources, int count, Search *it, int *culprit) {
-    if (!it->crowd) return find(sources, count, it, &it->asked, UINT64_MAX, culprit);
-    size_t cells = cells_in(&it->asked), step = it->asked.count / SAMPLE;
+static int run_search(Probe *probe, Search *it, Buffer *read) {
+    int outcome = read_given(&it->lent.given, read, &it->asked.slots);
+    if (outcome != DONE) return outcome;
+    Queries all = it->asked.queries = queries_in(read, it->lent.given.kind);
+    if (!it->crowd) return find(probe, it, &it->asked, UINT64_MAX);
+    size_t cells = cells_in(&all), step = (all.end - all.first) / SAMPLE;
     if (cells > LEAST_CELLS && step >= SAMPLE) {
+        Query drawn[SAMPLE];
         Asked sample = it->asked;
-        sample.key_step *= step; sample.detail_step *= step; sample.count = SAMPLE;
-        int outcome = find(sources, count, it, &sample, it->crowd * cells_in(&sample), culprit);
+        for (size_t i = 0; i < SAMPLE; i++) drawn[i] = all.first[i * step];
+        sample.queries = (Queries){drawn, drawn + SAMPLE, all.kind};
+        outcome = find(probe, it, &sample, it->crowd * cells_in(&sample.queries));
         if (outcome != DONE || it->is_crowded) return outcome;
     }
-    return find(sources, count, it, &it->asked, it->crowd * Py_MAX(LEAST_CELLS, cells), culprit);
+    return find(probe, it, &it->asked, it->crowd * Py_MAX(LEAST_CELLS, cells));
 }
 
 static PyObject *search(PyObject *self, PyObject *args) {
     PyObject *chain, *list, *result = NULL;
-    int outcome = DONE, culprit = 0;
+    int outcome = DONE;
     if (!PyArg_ParseTuple(args, "O!O!", &PyTuple_Type, &chain, &PyList_Type, &list)) return NULL;
     Py_ssize_t count = PyList_GET_SIZE(list), parsed = 0, source_count = PyTuple_GET_SIZE(chain);
     Source *sources = parse_chain(chain);
@@ -290,10 +336,13 @@ static PyObject *search(PyObject *self, PyObject *args) {
     if (!all) return sources ? (PyMem_Free(sources), PyErr_NoMemory()) : NULL;
     while (parsed < count && parse_search(PyList_GET_ITEM(list, parsed), source_count, all + parsed)) parsed++;
     if (parsed == count) {
+        Probe probe = {sources, source_count};
+        Buffer read = {0};
         Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t i = 0; outcome == DONE && i < count; i++) outcome = run_search(sources, source_count, all + i, &culprit);
+        for (Py_ssize_t i = 0; outcome == DONE && i < count; i++) outcome = run_search(&probe, all + i, &read);
         Py_END_ALLOW_THREADS
-        if (succeeded(outcome, culprit)) result = PyList_New(count);
+        if (succeeded(outcome, probe.culprit)) result = PyList_New(count);
+        probe_free(&probe); free(read.bytes);
     }
     for (Py_ssize_t i = 0; i < count; i++) {
         Search *it = all + i;
@@ -302,7 +351,7 @@ static PyObject *search(PyObject *self, PyObject *args) {
         if (answer) PyList_SET_ITEM(result, i, answer);
         else Py_CLEAR(result);
         free(it->found.bytes); free(it->numbers.bytes); free(it->seen);
-        PyBuffer_Release(&it->keys); PyBuffer_Release(&it->details); PyBuffer_Release(&it->left_out);
+        give_back(&it->lent); PyBuffer_Release(&it->left_out);
     }
     PyMem_Free(all); PyMem_Free(sources);
     return result;
@@ -310,19 +359,26 @@ static PyObject *search(PyObject *self, PyObject *args) {
 
 static PyObject *survey(PyObject *self, PyObject *args) {
     Source source = {0};
-    Py_buffer keys = {0}, details = {0}, states = {0};
-    int exact, outcome;
+    Lent lent = {0};
+    Py_buffer states = {0};
+    int outcome;
     u64 bits;
     PyObject *result = NULL;
-    if (PyArg_ParseTuple(args, "O&O&O&pKw*", as_run, &source.run, as_words, &keys, as_words, &details, &exact, &bits, &states)) {
-        Asked asked = {keys.buf, details.buf, keys.strides[0], details.strides[0], Py_MIN(keys.shape[0], details.shape[0]), exact ? IDS : VALUES};
+    if (PyArg_ParseTuple(args, "O&O&Kw*", as_run, &source.run, as_lent, &lent, &bits, &states)) {
+        Probe probe = {&source, 1, .blocks = &(Blocks){states.buf, states.len, bits}};
+        Asked asked = {.skipped = -1};
+        Buffer read = {0};
         source.slots = contents_of(&source)->slots;
         Py_BEGIN_ALLOW_THREADS
-        outcome = run_survey(&source, &asked, &(Blocks){states.buf, states.len, bits});
+        if ((outcome = read_given(&lent.given, &read, &asked.slots)) == DONE) {
+            asked.queries = queries_in(&read, lent.given.kind);
+            outcome = chain_probe(&probe, &asked);
+        }
         Py_END_ALLOW_THREADS
         result = succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
+        probe_free(&probe); free(read.bytes);
     }
-    PyBuffer_Release(&keys); PyBuffer_Release(&details); PyBuffer_Release(&states);
+    give_back(&lent); PyBuffer_Release(&states);
     return result;
 }
 
@@ -330,7 +386,7 @@ static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear"
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
                                 {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
                                 {"unite", unite, METH_VARARGS},         {"word", word, METH_VARARGS},
-                                {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS},
+                                {"new_guide", new_guide, METH_VARARGS}, {"fill_lanes", fill_lanes, METH_VARARGS},
                                 {"load", load_run, METH_VARARGS},       {"release", release, METH_O},
                                 {"survey", survey, METH_VARARGS},       {"free_released", free_released, METH_NOARGS},
                                 {"link", link_table, METH_O},           {NULL}};

@@ -5,6 +5,9 @@
  */
 #pragma once
 #include "index.h"
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #define LINE_BYTES 64
 #define CHUNK_CLAIMS 4096 /* A run is written about this many at a time, which stay in cache. */
@@ -54,11 +57,32 @@ static inline void seal(u64 seed, u64 offset, void *line) {
     memcpy((u8 *)line + 60, &check, 4);
 }
 
-/* The line for a key, among `lines` for each slot. */
-static inline u64 line_of(const Run *run, u64 lines, u64 key) {
-    return run->ranks[slot_of(key)] * lines + scaled(key << SLOT_BITS, lines);
+/* A bit for each of a line's 32 halfwords whose bits in the mask are these. */
+static inline u32 equal_halfwords(const void *line, u16 mask, u16 wanted) {
+    u32 found = 0;
+    for (int half = 0; half < 2; half++) {
+        typedef u16 Halfwords __attribute__((vector_size(16)));
+        Halfwords parts[2];
+        memcpy(parts, (const u8 *)line + half * sizeof parts, sizeof parts);
+        Halfwords low = (parts[0] & mask) == wanted, high = (parts[1] & mask) == wanted;
+#ifdef __SSE2__
+        found |= (u32)_mm_movemask_epi8(_mm_packs_epi16((__m128i)low, (__m128i)high)) << 16 * half;
+#else
+        typedef u64 Words __attribute__((vector_size(16)));
+        const Halfwords bits = {1, 2, 4, 8, 16, 32, 64, 128};
+        Words set = (Words)((low & bits) | (high & bits << 8));
+        found |= (set[0] | set[1]) * 0x0001000100010001 >> 48 << 16 * half;
+#endif
+    }
+    return found;
 }
 
+static inline u64 tags_offset(const Run *run, u64 key) {
+    u64 lines = run->ids.lines;
+    return sizeof(Header) + (run->ranks[slot_of(key)] * lines + scaled(key << SLOT_BITS, lines)) * LINE_BYTES;
+}
+
+static inline u64 run_bytes(const Run *run) { return run->values.end; }
 static inline u64 slot_count(const Run *run) { return __builtin_popcount(run->header.contents.slots); }
 
 /* ---- Probing ---- */
@@ -75,9 +99,15 @@ static inline int lacks(const Blocks *blocks, u64 offset, u64 bytes) {
     return is_lacking;
 }
 
-/* What one probe keeps from run to run. */
+/* A line of tags that a query must read, in the run of a source. */
+typedef struct { const u8 *line; u32 query, source; } Visit;
+
+/* What the probes of one call share. */
 typedef struct {
-    Buffer *found, passes, spills;
+    Source *sources;
+    int source_count, culprit; /* On DAMAGED, the position of the source. */
+    struct Guided *guided;
+    Buffer *found, sorted, met, routes, visits, passes;
     int is_cold; /* The last batch of reads seems to have waited for the disk. */
     u64 asked_pages; /* Stands for those that were last asked of the disk. */
     int catches; /* SIGBUS is being caught. */
@@ -90,10 +120,14 @@ typedef struct {
 void run_lay_out(Run *run);
 u64 header_check(const Run *run);
 void read_ahead(const Run *run, u64 offset, u64 bytes);
+int is_whole(const Run *run);
 u64 nanoseconds(void);
-int run_survey(Source *source, const Asked *asked, const Blocks *blocks);
-static inline size_t batch_size(const Probe *probe) { return probe->is_cold ? BATCH : BURST; }
-static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads; }
+int has_read_disk(void);
+static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads && has_read_disk(); }
+
+/* probe.c. It adds the matches to `found`. */
+int chain_probe(Probe *probe, const Asked *asked);
+void probe_free(Probe *probe);
 
 /* ---- Writing ---- */
 
@@ -115,10 +149,11 @@ int flush(Writer *writer, u64 alignment);
 int move_down(Writer *writer, Stream *stream, u64 from, u64 to);
 void keep_wanted(const Writer *writer, const Inputs *inputs, const Source *source, Buffer *claims, size_t start);
 
-/* ids.c. `gather` appends the claims with keys from `low` to `high`, which are in one slot, and `append` writes the
- * gathered claims as all those with such keys. */
+/* ids.c. `probe` makes the visits that the probe lists, and empties the list. `gather` appends the claims with keys from
+ * `low` to `high`, which are in one slot, and `append` writes the gathered claims as all those with such keys. */
 void ids_lay_out(Run *run);
-int ids_probe(const Source *source, const Queries *queries, Probe *probe);
+int ids_probe(Probe *probe, const Query *queries);
+int ids_survey(const Run *run, const Queries *queries, const Blocks *blocks);
 int ids_gather(Writer *writer, const Run *run, u64 low, u64 high);
 int ids_append(Writer *writer, u64 low, u64 high);
 

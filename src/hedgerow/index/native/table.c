@@ -1,8 +1,8 @@
 /* A table: the newest claims, hashed in memory. One thread may add while others probe.
  *
- * Claims never move. They lie in blocks, each of which serves one kind and one part of the key space, so that a run can
- * be written from the table a part at a time, within the processor's cache. Claims may be added without being *linked* to
- * their heads, which costs a cache miss each. A probe first links them, also a part at a time.
+ * Claims never move. They lie in blocks, each of which serves one *part*, so that a run can be written from the table a
+ * part at a time, within the processor's cache. A part of ids is a range of keys, and one of values is a slot of a region.
+ * Claims may be added without being *linked* to their heads, which costs a cache miss each. A probe first links them.
  *
  * Blocks lie in *slabs*, which a table takes as it fills. So it gets most of them from the last table, once that is saved.
  */
@@ -12,11 +12,15 @@
 
 #define LINK_BITS 25 /* A head is a link to its newest cell, below a small Bloom filter of all its cells. */
 #define LINK_MASK ((1 << LINK_BITS) - 1)
-#define PART_BITS 8 /* The keys of the table's slots are divided into at most this many. */
+#define LEAST_PART_BITS 8 /* The keys of the table's slots are divided into about this many parts of ids, */
+#define MOST_PART_BITS 10 /* or up to this many, if they would have more claims than: */
+#define PART_CLAIM_BITS 14
+#define MOST_PARTS ((1 << MOST_PART_BITS) + SLOTS * VALUE_PARTS)
+#define SHARED_PART (VALUE_PARTS - 1) /* It takes all the regions that come after the others are given out. */
 #define BLOCK_CELLS 128
 #define SLAB_CELLS (1 << 18) /* They fill three huge pages. */
 #define SLAB_BYTES (SLAB_CELLS * sizeof(Cell))
-#define MOST_SLABS ((1 << LINK_BITS) / 2 / SLAB_CELLS + 2)
+#define MOST_SLABS ((1 << LINK_BITS) / 2 / SLAB_CELLS + 4)
 #define BATCH 512
 #define HUGE_PAGE (2 << 20)
 
@@ -26,14 +30,16 @@ struct Table {
     Contents contents;
     u32 head_bits, part_bits, count, capacity, blocks, slab_count, slot_heads;
     u8 ranks[SLOTS];
+    u32 region_count;
+    u64 regions[SHARED_PART]; /* That of each part of values. */
     int has_unlinked, has_links, is_faulted_in;
     pthread_mutex_t changing;
     size_t bytes;
     u64 *heads[KINDS]; /* A head of values is followed by their coverage: all the bits of their details. */
     Cell *slabs[MOST_SLABS]; /* The first block is unused: link 0 ends a chain. */
     u32 *older_blocks;
-    u32 next[KINDS][SLOTS << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
-    u32 linked[KINDS][SLOTS << PART_BITS]; /* While some are unlinked, what `next` was before them. */
+    u32 next[KINDS][SLOTS << MOST_PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
+    u32 linked[KINDS][SLOTS << MOST_PART_BITS]; /* While some are unlinked, what `next` was before them. */
 };
 
 static Cell *spare_slabs[MOST_SLABS]; /* Any thread may exchange one. A lock would not survive a fork. */
@@ -102,7 +108,7 @@ int table_reserve(Table *table, size_t claims) {
     int outcome = DONE;
     pthread_mutex_lock(&table->changing);
     claims = Py_MIN(claims, table->capacity - table->count);
-    size_t cells = (table->blocks + 1 + Py_MIN(claims, KINDS << PART_BITS)) * BLOCK_CELLS + claims;
+    size_t cells = (table->blocks + 1 + Py_MIN(claims, MOST_PARTS)) * BLOCK_CELLS + claims;
     while (outcome == DONE && (size_t)table->slab_count * SLAB_CELLS < cells) {
         if ((table->slabs[table->slab_count] = take_slab())) table->slab_count++;
         else outcome = FAILED;
@@ -123,7 +129,7 @@ void table_release(Table *table) {
 /* It takes segments until it has 2 ^ `capacity_bits` claims. Its pages cost nothing until they are used. */
 Table *table_new(u32 capacity_bits) {
     if (capacity_bits < 4 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
-    u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + (KINDS << PART_BITS);
+    u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + MOST_PARTS;
     size_t bytes = KINDS * sizeof(u64) << (capacity_bits - 1);
     Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
     u8 *memory = table ? map_zeros(bytes) : NULL;
@@ -151,8 +157,9 @@ void table_clear(Table *table, u32 slots, int faults_in) {
     table->slot_heads = (1 << table->head_bits) / Py_MAX(1, __builtin_popcount(slots));
     for (int slot = 0; slot < SLOTS; slot++) table->ranks[slot] = slots >> slot & 1 ? __builtin_popcount(low_bits(slots, slot)) : 0;
     table->contents = (Contents){slots};
-    table->count = table->blocks = 0;
-    table->part_bits = SLOT_BITS + PART_BITS - bit_length(__builtin_popcount(slots) - 1);
+    table->count = table->blocks = table->region_count = 0;
+    int part_bits = Py_MAX(LEAST_PART_BITS, Py_MIN(MOST_PART_BITS, (int)table->head_bits + 1 - PART_CLAIM_BITS));
+    table->part_bits = SLOT_BITS + part_bits - bit_length(__builtin_popcount(slots) - 1);
 }
 
 const Contents *table_contents(const Table *table) { return &table->contents; }
@@ -174,7 +181,7 @@ static inline void link_cell(Cell *cell, int kind, u64 *head, u32 at, u64 filter
 static void link_rest(Table *table) {
     if (!table->has_unlinked) return;
     for (int kind = 0; kind < KINDS; kind++)
-        for (u32 part = 0; part < 1U << table->part_bits; part++) {
+        for (u32 part = 0; part < (kind == IDS ? 1U << table->part_bits : SLOTS * VALUE_PARTS); part++) {
             u32 start = table->linked[kind][part], end = table->next[kind][part];
             for (u32 block = end ? (end - 1) / BLOCK_CELLS : 0; block && block >= start / BLOCK_CELLS; block = table->older_blocks[block]) {
                 u32 first = Py_MAX(start, block * BLOCK_CELLS), count = Py_MIN(end, (block + 1) * BLOCK_CELLS) - first;
@@ -198,33 +205,43 @@ void table_link(Table *table) {
     pthread_mutex_unlock(&table->changing);
 }
 
-static inline Py_ssize_t add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new) {
-    const Stored *claims = (const Stored *)stored;
-    size_t count = bytes / sizeof(Stored), added = 0;
-    if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
+static u32 part_of_region(Table *table, u64 region) {
+    u32 part = 0;
+    while (part < table->region_count && table->regions[part] != region) part++;
+    if (part == table->region_count && part < SHARED_PART) table->regions[table->region_count++] = region;
+    return part;
+}
+
+static inline Py_ssize_t add(Table *table, u32 segment, int kind, const Query *claims, size_t count, int links, int *are_new) {
     int is_new = links;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
+    u32 region_part = 0, counts[SLOTS] = {0}, slot = 0, in_slot = 0, added = 0;
+    u64 region = UINT64_MAX;
     for (size_t i = 0; i < count; i++) {
-        if (links) PREFETCH_AHEAD(i, count, heads_for(table, kind, turned(claims[i].key)));
-        u64 key = turned(claims[i].key);
+        if (links) PREFETCH_AHEAD(i, count, heads_for(table, kind, claims[i].key));
+        const Query claim = claims[i];
+        u64 key = claim.key;
         if (!(slots >> slot_of(key) & 1)) continue;
         u64 filter = filter_of(key), *head = links ? head_of(table, kind, key, filter) : NULL;
-        if (is_new && !(filter & ~*head) && (kind == IDS || head[1] & claims[i].detail))
-            is_new = !has_match(table, kind, *head & LINK_MASK, key, claims[i].detail);
-        u32 at = next[key >> part_shift];
+        if (is_new && (kind == IDS || head[1] & claim.detail) && !(filter & ~*head))
+            is_new = !has_match(table, kind, *head & LINK_MASK, key, claim.detail);
+        if (kind == VALUES && word_of(key) >> REGION_BITS != region) region_part = part_of_region(table, region = word_of(key) >> REGION_BITS);
+        u32 part = kind == IDS ? key >> part_shift : slot_of(key) * VALUE_PARTS + region_part, at = next[part];
         if (at % BLOCK_CELLS == 0) {
             table->older_blocks[++table->blocks] = at ? at / BLOCK_CELLS - 1 : 0;
             at = table->blocks * BLOCK_CELLS;
         }
-        next[key >> part_shift] = at + 1;
+        next[part] = at + 1;
         Cell *cell = cell_at(table, at);
         __builtin_prefetch(cell + 4, 1);
-        *cell = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position};
+        *cell = (Cell){key, claim.detail, segment << POSITION_BITS | claim.position};
         if (links) link_cell(cell, kind, head, at, filter);
-        table->contents.counts[kind][slot_of(key)]++;
-        positions |= claims[i].position;
-        added++;
+        if (slot_of(key) != slot) counts[slot] += in_slot, slot = slot_of(key), in_slot = 0;
+        in_slot++;
+        positions |= claim.position;
     }
+    counts[slot] += in_slot;
+    for (slot = 0; slot < SLOTS; slot++) table->contents.counts[kind][slot] += counts[slot], added += counts[slot];
     if (kind == IDS) table->contents.positions |= positions;
     table->count += added;
     *are_new = is_new;
@@ -232,39 +249,68 @@ static inline Py_ssize_t add(Table *table, u32 segment, int kind, const u8 *stor
 }
 
 /* Returns how many of the claims are in its slots, or -1 if it is full. Unless it `links` them, they do not count as new. */
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int links, int *are_new) {
+FOR_EACH_PROCESSOR Py_ssize_t table_add(Table *table, u32 segment, const Queries *claims, int links, int *are_new) {
+    size_t count = claims->end - claims->first;
+    if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
     pthread_mutex_lock(&table->changing);
     if (links) link_rest(table), table->has_links = 1;
     else if (!table->has_unlinked) {
         memcpy(table->linked, table->next, sizeof table->next);
         __atomic_store_n(&table->has_unlinked, 1, __ATOMIC_RELEASE);
     }
-    Py_ssize_t added = links ? add(table, segment, kind, stored, bytes, 1, are_new) : add(table, segment, kind, stored, bytes, 0, are_new);
+#define ADD(kind, links) add(table, segment, kind, claims->first, count, links, are_new)
+    Py_ssize_t added = claims->kind == IDS ? (links ? ADD(IDS, 1) : ADD(IDS, 0)) : (links ? ADD(VALUES, 1) : ADD(VALUES, 0));
     pthread_mutex_unlock(&table->changing);
     return added;
 }
 
-/* Appends the claims with keys from `low` to `high`, which are whole parts. Nothing may be added meanwhile. */
-int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims) {
+/* Appends a part's claims, with their words for keys if they are of values. Nothing may be added meanwhile. */
+static inline int gather_part(const Source *source, int kind, u32 part, Buffer *claims) {
     const Table *table = source->table;
-    for (u64 part = low >> (64 - table->part_bits); part <= high >> (64 - table->part_bits); part++) {
-        u32 end = table->next[kind][part];
-        for (u32 block = end ? (end - 1) / BLOCK_CELLS : 0; block; block = table->older_blocks[block]) {
-            u32 first = block * BLOCK_CELLS, count = Py_MIN(BLOCK_CELLS, end - first);
-            const Cell *cells = cell_at(table, first), *coming = cell_at(table, table->older_blocks[block] * BLOCK_CELLS);
-            Claim *out = extend(claims, count * sizeof(Claim));
-            if (!out) return FAILED;
-            for (u32 i = 0; i < count; i++) {
-                __builtin_prefetch(coming + i);
-                out[i] = claim_of(source, cells + i);
-            }
+    u64 base = source->first << POSITION_BITS;
+    for (u32 end = table->next[kind][part], block = end ? (end - 1) / BLOCK_CELLS : 0; block; block = table->older_blocks[block]) {
+        u32 first = block * BLOCK_CELLS, count = Py_MIN(BLOCK_CELLS, end - first);
+        const Cell *cells = cell_at(table, first), *coming = cell_at(table, table->older_blocks[block] * BLOCK_CELLS);
+        Claim *out = reserve(claims, count * sizeof(Claim));
+        if (!out) return FAILED;
+        for (u32 i = 0; i < count; i++) {
+            if (i % 2 == 0) __builtin_prefetch(coming + i);
+            const Cell cell = cells[i];
+            *out = (Claim){kind == IDS ? cell.key : word_of(cell.key), cell.detail, cell.address + base};
+            out += kind == IDS || cell.detail;
         }
+        end_at(claims, out);
+    }
+    return DONE;
+}
+
+/* Those with keys from `low` to `high`, which are whole parts. */
+FOR_EACH_PROCESSOR int table_gather_ids(const Source *source, u64 low, u64 high, Buffer *claims) {
+    u32 shift = 64 - source->table->part_bits;
+    for (u64 part = low >> shift; part <= high >> shift; part++)
+        if (gather_part(source, IDS, part, claims) != DONE) return FAILED;
+    return DONE;
+}
+
+/* The values of a slot are gathered in *stretches*, each of which has lower words than the next: one for each region,
+ * unless the shared part has any. */
+u32 table_value_stretches(const Table *table, int slot) {
+    return table->next[VALUES][slot * VALUE_PARTS + SHARED_PART] ? 1 : table->region_count;
+}
+
+FOR_EACH_PROCESSOR int table_gather_values(const Source *source, int slot, u32 stretch, Buffer *claims) {
+    const Table *table = source->table;
+    int takes_all = table_value_stretches(table, slot) == 1;
+    for (u32 part = 0; part < (takes_all ? VALUE_PARTS : table->region_count); part++) {
+        u32 rank = 0;
+        for (u32 other = 0; !takes_all && other < table->region_count; other++) rank += table->regions[other] < table->regions[part];
+        if (rank == stretch && gather_part(source, VALUES, slot * VALUE_PARTS + part, claims) != DONE) return FAILED;
     }
     return DONE;
 }
 
 /* A batch's chains are walked in step, so that their cache misses overlap. The table may have grown past the source. */
-int table_probe(const Source *source, const Queries *queries, Buffer *found) {
+FOR_EACH_PROCESSOR int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     const Table *table = source->table;
     table_link(source->table);
     struct { const Query *query; u32 link; } walks[BATCH];

@@ -1,9 +1,7 @@
 /* Probing the values of a run. A batch of queries goes through each step together, so that its waits overlap. */
 #include "values.h"
-#include <sys/resource.h>
 
 #define PAGE_BITS 12
-#define AHEAD 32 /* Coverage is asked of memory this many queries early. */
 #define NEAR_FENCES 8 /* With fewer for each query, a search would touch most of their lines, one after another. */
 #define NEAR_WORDS 4096 /* Only for queries as close as a scan's does it pay to wait for the blocks of their ends first. */
 
@@ -35,16 +33,8 @@ static inline void ask_for(const Run *run, Probe *probe, u64 offset, u64 bytes) 
     if (bytes > LINE_BYTES) __builtin_prefetch(run->mapping + offset + LINE_BYTES), __builtin_prefetch(run->mapping + offset + bytes);
 }
 
-/* Since this thread last asked. */
-static int has_read_disk(void) {
-    static __thread long reads;
-    long before = reads;
-    struct rusage usage;
-    return !getrusage(RUSAGE_THREAD, &usage) && (reads = usage.ru_inblock + usage.ru_majflt) != before;
-}
-
 /* A binary search of fences that have not been checked. `read_coverage` tests where it ends. */
-static void find_blocks(const Run *run, int slot, Batch *batch, Probe *probe) {
+FOR_EACH_PROCESSOR static void find_blocks(const Run *run, int slot, Batch *batch, Probe *probe) {
     const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
     u64 least = UINT64_MAX, most = 0, low = first_fence(run, slot), high = low + block_count(run, slot) - 1;
     size_t count = batch->count;
@@ -70,7 +60,7 @@ static void find_blocks(const Run *run, int slot, Batch *batch, Probe *probe) {
     }
 }
 
-static int read_coverage(const Run *run, int slot, Batch *batch, Probe *probe) {
+FOR_EACH_PROCESSOR static int read_coverage(const Run *run, int slot, Batch *batch, Probe *probe) {
     const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
     u64 first = first_fence(run, slot), last = first + block_count(run, slot) - 1;
     u8 copy[MOST_COVERAGE_BYTES + PADDING_BYTES] = {0};
@@ -165,7 +155,7 @@ static int search(const Source *source, const Queries *queries, Probe *probe, Qu
         int outcome = read_coverage(source->run, slot, &batch, probe);
         if (outcome != DONE || (!met && (outcome = read_entries(source, &batch, probe)) != DONE)) return outcome;
         for (size_t i = 0; met && i < batch.hit_count; i++) *(*met)++ = *batch.hits[i].query;
-        probe->is_cold = was_slow(began, batch.count) && has_read_disk();
+        probe->is_cold = was_slow(began, batch.count);
     }
     return DONE;
 }

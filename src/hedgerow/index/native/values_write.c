@@ -9,9 +9,10 @@ enum { ENTRIES, COVERAGE, FENCES };
 
 /* One source's claims in one slot, in order. */
 typedef struct {
-    u64 block, end; /* Those that it has yet to read. */
+    u64 block, end; /* Those that it has yet to read, or a table's stretches. */
     Buffer claims;
     size_t taken;
+    int slot;
 } Reader;
 
 static inline size_t count_of(const Buffer *claims) { return claims->used / sizeof(Claim); }
@@ -23,16 +24,8 @@ static int read_fences(Buffer *buffer, const Run *run, u64 first, u64 count) {
 static int start_reader(Writer *writer, const Inputs *inputs, const Source *source, int slot, Reader *reader) {
     reader->block = reader->end = reader->taken = reader->claims.used = 0;
     if (!(source->slots >> slot & 1)) return DONE;
-    if (source->table) {
-        u64 low = (u64)slot << (64 - SLOT_BITS);
-        if (table_gather(source, VALUES, low, low + (UINT64_MAX >> SLOT_BITS), &reader->claims) != DONE) return FAILED;
-        keep_wanted(writer, inputs, source, &reader->claims, 0);
-        Claim *claims = (Claim *)reader->claims.bytes, *out = claims;
-        for (size_t i = 0, count = count_of(&reader->claims); i < count; i++)
-            if (claims[i].detail) *out++ = (Claim){word_of(claims[i].key), claims[i].detail, claims[i].address};
-        end_at(&reader->claims, out);
-        return sort_claims(claims, out - claims, writer->scratch);
-    }
+    reader->slot = slot;
+    if (source->table) return reader->end = table_value_stretches(source->table, slot), DONE;
     reader->block = first_fence(source->run, slot);
     reader->end = reader->block + block_count(source->run, slot);
     /* If damage leads this too far, the check of the block at which it ends fails. */
@@ -87,19 +80,33 @@ static int read_blocks(Writer *writer, const Inputs *inputs, const Source *sourc
     return outcome;
 }
 
+/* Appends the claims in the first scratch buffer, in order. */
+static int append_sorted(Writer *writer, Buffer *claims) {
+    Claim *to = extend(claims, writer->scratch->used);
+    return to ? sort_claims((Claim *)writer->scratch->bytes, to, count_of(writer->scratch), writer->scratch + 1) : FAILED;
+}
+
+static int read_stretch(Writer *writer, const Inputs *inputs, const Source *source, Reader *reader) {
+    writer->scratch->used = 0;
+    if (table_gather_values(source, reader->slot, reader->block++, writer->scratch) != DONE) return FAILED;
+    if (!writer->scratch->used) return DONE;
+    keep_wanted(writer, inputs, source, writer->scratch, 0);
+    return append_sorted(writer, &reader->claims);
+}
+
 static int top_up(Writer *writer, const Inputs *inputs, const Source *source, Reader *reader) {
     int outcome = DONE;
     while (outcome == DONE && reader->block < reader->end && count_of(&reader->claims) - reader->taken < LEAST_CLAIMS) {
         size_t taken = reader->taken * sizeof(Claim);
         if (taken) memmove(reader->claims.bytes, reader->claims.bytes + taken, reader->claims.used -= taken);
         reader->taken = 0;
-        outcome = read_blocks(writer, inputs, source, reader);
+        outcome = (source->table ? read_stretch : read_blocks)(writer, inputs, source, reader);
     }
     return outcome;
 }
 
 /* Gathers all the claims of some next words, in order. It gets none only at the slot's end. */
-static int gather_round(Writer *writer, const Inputs *inputs, Reader *readers) {
+static int gather_round(Writer *writer, const Inputs *inputs, Reader *readers, const Claim **first, const Claim **end) {
     u64 bound = UINT64_MAX;
     for (int i = 0; i < inputs->count; i++) {
         Reader *it = readers + i;
@@ -108,17 +115,23 @@ static int gather_round(Writer *writer, const Inputs *inputs, Reader *readers) {
         size_t stop = Py_MIN(count_of(&it->claims), it->taken + ROUND_CLAIMS / inputs->count + 1);
         if (it->block < it->end || stop < count_of(&it->claims)) bound = Py_MIN(bound, ((Claim *)it->claims.bytes)[stop - 1].key);
     }
-    writer->claims.used = 0;
+    writer->claims.used = writer->scratch->used = 0;
+    *first = *end = NULL;
     for (Reader *it = readers; it < readers + inputs->count; it++) {
         const Claim *claims = (Claim *)it->claims.bytes;
         size_t start = it->taken, stop = start;
-        while (stop < count_of(&it->claims) && claims[stop].key <= bound) stop++;
+        for (size_t left = count_of(&it->claims) - start, half; left; left = half)
+            if (claims[stop + (half = left / 2)].key <= bound) stop += left - half;
         if ((it->taken = stop) == start) continue;
-        Claim *out = extend(&writer->claims, (stop - start) * sizeof(Claim));
+        if (inputs->count == 1) return *first = claims + start, *end = claims + stop, DONE;
+        Claim *out = extend(writer->scratch, (stop - start) * sizeof(Claim));
         if (!out) return FAILED;
         memcpy(out, claims + start, (stop - start) * sizeof(Claim));
     }
-    return sort_claims((Claim *)writer->claims.bytes, count_of(&writer->claims), writer->scratch);
+    if (!writer->scratch->used) return DONE;
+    if (append_sorted(writer, &writer->claims) != DONE) return FAILED;
+    *first = (Claim *)writer->claims.bytes; *end = *first + count_of(&writer->claims);
+    return DONE;
 }
 
 /* The block that is being filled. */
@@ -183,8 +196,8 @@ static inline int put_entries(const Run *run, const Claim *claim, const Claim *e
     return DONE;
 }
 
-static int append_round(Writer *writer, const Inputs *inputs, int slot, Block *block) {
-    const Claim *claim = (Claim *)writer->claims.bytes, *end = claim + count_of(&writer->claims), *next;
+FOR_EACH_PROCESSOR static int append_round(Writer *writer, const Inputs *inputs, int slot, Block *block, const Claim *claim, const Claim *end) {
+    const Claim *next;
     for (writer->run.header.contents.counts[VALUES][slot] += end - claim; claim < end; claim = next) {
         u64 word = claim->key, bits = 0;
         for (next = claim; next < end && next->key == word; next++) bits |= next->detail;
@@ -206,8 +219,8 @@ static int write_slot(Writer *writer, const Inputs *inputs, int slot, Reader *re
     int outcome = DONE;
     for (int i = 0; outcome == DONE && i < inputs->count; i++)
         outcome = start_reader(writer, inputs, inputs->sources + (*inputs->culprit = i), slot, readers + i);
-    while (outcome == DONE && (outcome = gather_round(writer, inputs, readers)) == DONE && writer->claims.used)
-        if (append_round(writer, inputs, slot, block) || flush(writer, PIECE_BYTES)) return FAILED;
+    for (const Claim *first, *end; outcome == DONE && (outcome = gather_round(writer, inputs, readers, &first, &end)) == DONE && first;)
+        if (append_round(writer, inputs, slot, block, first, end) || flush(writer, PIECE_BYTES)) return FAILED;
     if (outcome != DONE || !block->count) return outcome;
     if (turn_block(writer, slot, block, UINT64_MAX) != DONE) return FAILED;
     writer->run.header.fence_ends[slot]++;

@@ -80,11 +80,12 @@ static int write_ids(Writer *writer, const Inputs *inputs) {
         for (int i = 0; i < inputs->count; i++) {
             const Source *source = inputs->sources + (*inputs->culprit = i);
             size_t before = writer->claims.used;
-            int outcome = source->table ? table_gather(source, IDS, low, high, &writer->claims) : ids_gather(writer, source->run, low, high);
+            int outcome = source->table ? table_gather_ids(source, low, high, &writer->claims) : ids_gather(writer, source->run, low, high);
             if (outcome != DONE) return outcome;
             keep_wanted(writer, inputs, source, &writer->claims, before);
         }
         contents->counts[IDS][slot_of(low)] += writer->claims.used / sizeof(Claim);
+        if (inputs->lanes) guide_add_claims(inputs->guide, __builtin_ctzll(inputs->lanes), (Claim *)writer->claims.bytes, writer->claims.used / sizeof(Claim));
         if (ids_append(writer, low, high) || flush(writer, PIECE_BYTES)) return FAILED;
     }
     return flush(writer, 1);
