@@ -3,6 +3,7 @@
 import asyncio
 import os
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 from index_world import Shelf, store_small_runs
@@ -42,7 +43,9 @@ class Zone:
         for at, held in enumerate(divided(machines)):
             folder = folders.prepare(node := self.node(f"node{at}"), HISTORY, held)
             self.shards[node.name] = shard = Shard(folder, self.log, held, **options)
-            self.copiers[node.name] = Copier(self.shelf.catalog, held, shard, folder, None)
+            self.copiers[node.name] = Copier(
+                self.shelf.catalog, held, shard, folder, SimpleNamespace(own=held)
+            )
             await shard.advance()
 
     async def store(self, folder):

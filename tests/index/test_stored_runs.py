@@ -3,11 +3,12 @@
 import asyncio
 import random
 import shutil
+from contextlib import nullcontext
 
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import copying, downloads, folders, holding, storing
+from hedgerow.cluster.indexing import copying, downloads, fellows, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.index import cover, extents, slots, table
@@ -115,33 +116,61 @@ def test_runs_that_have_not_been_copied_answer_from_their_objects(simulate, monk
     simulate(story)
 
 
-@pytest.mark.parametrize("first", ["copies", "dies", "is stuck"])
-def test_emptied_holders_copy_in_turn_and_none_waits_long_for_another(simulate, monkeypatch, first):
+@pytest.mark.parametrize("second", ["copies", "dies", "is stuck", "starts late"])
+def test_emptied_holders_share_the_slots_and_none_waits_long_for_another(simulate, monkeypatch, second):
     async def story(network):
         await fill(network, 200, rows=100)
-        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
-        network.shelf.catalog.objects.seconds = 0.3
+        await network.work([network.front()], 40)
+        await asyncio.sleep(30)
+        hang_the_background(monkeypatch)
         empty(network, holders := network.map.index[0].holders)
-        network.boot(*holders)
-        await asyncio.sleep(0.001)
-        if first == "is stuck":
-            network.holding(holders[0])._copier._lanes.is_open.clear()
-            network.holding(holders[0])._copier._queue_up = lambda _: asyncio.sleep(0)
+        network.boot(*(it for it in holders if it != holders[1] or second != "starts late"))
         await asyncio.sleep(2)
-        before = [network.holding(it).position for it in holders]
-        if first == "dies":
-            network.kill(holders[0])
-        await network.write(network.front(), list(range(100)))
-        assert network.slowest < (17 if first == "is stuck" else 3)
-        if first == "copies":
-            await asyncio.gather(*(network.holding(it).shard.reach(len(network.log)) for it in holders))
-            after = [network.holding(it).position for it in holders]
-            assert after[0] > before[0] and after[1:] == [it + 1 for it in before[1:]]
-        await asyncio.sleep(60)
-        assert {network.holding(it).position for it in holders[1:]} == {len(network.log)}
-        assert network.fetches < 2 * TABLE_WRITES
+        if second == "dies":
+            network.kill(holders[1])
+        elif second == "is stuck":
+            network.holding(holders[1]).shard.answer_passed = lambda _: asyncio.Event().wait()
+        elif second == "starts late":
+            network.boot(holders[1])
+            await asyncio.sleep(1)
+        await network.write(network.front(), list(range(3000)))
+        assert network.slowest < (10 if second == "is stuck" else 3)
+        if second in ("copies", "starts late"):
+            largest = [
+                max(network.holding(it)._copier._downloads, key=lambda it: it.run.size) for it in holders
+            ]
+            assert all(0.5 < it.missing_fraction < 0.8 for it in largest)
+        await network.work([network.front()], 10)
+        assert network.sent["pass_on"] and network.fetches < 2 * TABLE_WRITES
 
+    monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
     simulate(story)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_an_emptied_holder_leaves_all_to_whole_ones_until_it_has_its_copy(simulate, monkeypatch, is_planted):
+    """With the planted fault, one slot is nobody's."""
+
+    async def story(network):
+        await fill(network, 200, rows=100)
+        network.shelf.catalog.objects.seconds = 2
+        empty(network, [first := network.map.index[0].holders[0]])
+        network.boot(first)
+        await asyncio.sleep(6)
+        assert 0 < network.holding(first).position < len(network.log) / 2
+        await network.work([network.front()], 5)
+        assert network.sent["pass_on"] and network.slowest < 0.3
+        await asyncio.sleep(200)
+        assert network.holding(first).position == len(network.log)
+        network.sent.clear()
+        await network.work([network.front()], 5)
+        assert not network.sent["pass_on"]
+
+    if is_planted:
+        monkeypatch.setattr(fellows, "_within", lambda it, asked, real=fellows._within: real(it & ~1, asked))
+    monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+    with pytest.raises(AssertionError, match="wrong rivals") if is_planted else nullcontext():
+        simulate(story)
 
 
 @pytest.mark.parametrize("emptied", [2, 3])
@@ -150,7 +179,7 @@ def test_repair_is_held_up_only_while_a_share_without_a_holder_fetches_its_tags(
 ):
     async def story(network):
         await fill(network, 200, rows=100)
-        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
         network.shelf.catalog.objects.seconds = 0.3
         empty(network, holders := network.map.index[0].holders[:emptied])
         network.boot(*holders)
@@ -351,7 +380,7 @@ def test_failing_stores_two_builders_and_emptied_shares_hide_no_rival(simulate, 
     if seed % 2:
         monkeypatch.setattr(storing, "_SLACK_SECONDS", 0)
     if seed % 4 > 1:
-        monkeypatch.setattr(copying, "_TURN_BYTES", 1)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
     simulate(story, seed)
 
 

@@ -29,7 +29,7 @@ ECHO = "echo"
 """A method that every listener has."""
 QUESTIONS: dict[Role, set[str]] = {
     "blobs": {"read", "fetch", "skim", "report", "epochs", "names", "feed", "list", "make"},
-    "index": {"ask", "crowd", "work_out"},
+    "index": {"ask", "crowd", "pass_on", "work_out"},
 }
 """The methods that exist only for their answers. They are stopped once nobody waits. All others run to their end."""
 MOST_TASKS = 32_768

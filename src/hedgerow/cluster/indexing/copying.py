@@ -29,9 +29,11 @@ _LEAST_FRACTION, _LEAST_SEGMENTS, _LEAST_BYTES = 1 / 8, 1024, 8 << 20
 _TRIES = 2
 """A stored run is taken this often. If the shard found fault with it each time, it is dropped, and so stored again."""
 _BACKGROUND_READS = 4
-_TURN_BYTES, _TURN_SECONDS, _TURN_POLL_SECONDS = 32 << 20, 15, 0.5
-"""Holders that all lack so much take turns, for this long at most. They share the sources, and one can answer."""
-_NEARLY_ALL = 0.9
+_SHARED_BYTES = 32 << 20
+"""A holder that lacks so much shares the work with its `Fellows`."""
+_DEALING_SECONDS = 0.5
+_PRESSING_SECONDS = 15
+"""Repair is held up for this long at most."""
 _PAUSE_SECONDS, _PATIENCE_SECONDS = 1, 60
 """If no object can be read for this long, the runs with gaps are computed from the log."""
 
@@ -46,7 +48,8 @@ class Copier:
         self._lanes = Lanes()
         self._fellows = fellows
         self._lacks_hot_parts = False
-        self._stops = 0
+        self._sharing: asyncio.Task[None] | None = None
+        self._stops = self._copies = 0
         self._filling: list[asyncio.Task[None]] = []
         for left in own_files.files(folder, histories.PARTIAL):
             with suppress(OSError):
@@ -62,8 +65,12 @@ class Copier:
         """Whatever fails is left for another time, or to be read from the log."""
         stops = self._stops
         downloads = [Download(self._catalog, it, self._folder, self._lanes) for it in await self._wanted()]
+        self._copies += 1
+        if sum(it.stored.size_bytes for it in downloads) >= _SHARED_BYTES and not self._sharing:
+            self._lacks_hot_parts = True
+            self._sharing = spawn(self._share_the_work(max(extent_of(it.stored).last for it in downloads)))
         try:
-            are_open, _ = await asyncio.gather(map_limited(self._open, downloads), self._queue_up(downloads))
+            are_open = await map_limited(self._open, downloads)
             opened = [it for it, is_open in zip(downloads, are_open, strict=True) if is_open]
             is_current = opened and stops == self._stops
             others = await self._shard.adopt([it.run for it in opened]) if is_current else []
@@ -73,6 +80,7 @@ class Copier:
                 each.is_spoilt |= each.run in others
             self._downloads += [it for it in opened if self._shard.uses(it.run)]
         finally:
+            self._copies -= 1
             for each in {*downloads} - {*self._downloads}:
                 each.remove()
         if self._downloads and all(it.done() for it in self._filling):
@@ -114,33 +122,19 @@ class Copier:
                     await self._catalog.drop(run)
         return wanted
 
-    async def _queue_up(self, downloads: list[Download]) -> None:
-        """While no holder can answer, the first one copies alone, and has the links to itself until it can."""
-
-        async def look() -> None:
-            if any(it < _NEARLY_ALL * last for it in await self._fellows.positions_ahead()):
-                is_open.clear()
-                return
-            is_open.set()
-            if self._lacks_hot_parts:
-                spawn(press())
-
-        async def press() -> None:
-            if all(it < _NEARLY_ALL * last for it in await self._fellows.positions()):
-                await self._fellows.hold_up_repair()
-
-        async def wait() -> None:
-            try:
-                for _ in range(int(_TURN_SECONDS / _TURN_POLL_SECONDS)):  # One ahead may start late.
-                    await asyncio.gather(asyncio.sleep(_TURN_POLL_SECONDS), look())
-            finally:
-                is_open.set()
-
-        is_open = self._lanes.is_open
-        if sum(it.stored.size_bytes for it in downloads) >= _TURN_BYTES and not self._downloads:
-            last, self._lacks_hot_parts = max(extent_of(it.stored).last for it in downloads), True
-            await look()
-            spawn(wait())
+    async def _share_the_work(self, last: int) -> None:
+        """While no holder can answer, they have the links to themselves."""
+        now = asyncio.get_running_loop().time
+        began = now()
+        try:
+            while self._downloads or self._copies:
+                await self._fellows.deal(last)
+                is_pressed = self._lacks_hot_parts and not self._fellows.has_whole_one
+                if is_pressed and now() < began + _PRESSING_SECONDS:
+                    spawn(self._fellows.hold_up_repair())
+                await asyncio.sleep(_DEALING_SECONDS)
+        finally:
+            self._fellows.others, self._sharing = {}, None
 
     async def _open(self, download: Download) -> bool:
         try:
@@ -154,13 +148,16 @@ class Copier:
         now = asyncio.get_running_loop().time
         read_at = now()
 
-        async def take(step: tuple[Download, int]) -> None:
+        async def take(own: Slots, rank: int, step: tuple[Download, int]) -> None:
             nonlocal read_at
+            if own != self._fellows.own:
+                return
+            del left[step]
             download, part = step
             pauses = takewhile(lambda _: now() < read_at + _PATIENCE_SECONDS, repeat(_PAUSE_SECONDS))
             try:
                 if self._shard.uses(download.run):
-                    await retry(partial(download.fill, part), pauses, Unavailable)
+                    await retry(partial(download.fill, part, rank > 0), pauses, Unavailable)
                     read_at = now()
                 if self._shard.uses(download.run) and download.run.fetch and not download.missing_fraction:
                     download.finish()
@@ -172,13 +169,22 @@ class Copier:
                 self._shard.give_up(download.run)
 
         while downloads := list(self._downloads):
-            began, steps = now(), [(it, part) for it in downloads for part in range(it.stored.part_count)]
-            hot = {(it, part): None for it in downloads for part in it.hot_parts()}
-            await map_limited(take, hot, PARTS_AT_ONCE)
-            self._lacks_hot_parts, hot_seconds = False, now() - began
-            await map_limited(take, [it for it in steps if it not in hot], _BACKGROUND_READS)
+            began, hot_seconds = now(), 0.0
+            # Files take turns, since each takes one write at a time.
+            steps = [(it, part) for it in downloads for part in range(it.stored.part_count)]
+            left = dict.fromkeys(sorted(steps, key=lambda it: it[1]))
+            while left:
+                own = self._fellows.own
+                ranks = {it: it.ranks(own) for it in downloads}
+                rank = min(ranks[it][part] for it, part in left)
+                due, self._lacks_hot_parts = (
+                    [(it, part) for it, part in left if ranks[it][part] == rank],
+                    not rank,
+                )
+                await map_limited(partial(take, own, rank), due, _BACKGROUND_READS if rank else PARTS_AT_ONCE)
+                hot_seconds = hot_seconds if rank else now() - began
             logger.info(
-                "the index copied %d runs of %.1f MB in %.1f s, and their tags in the first %.1f",
+                "the index copied %d runs of %.1f MB in %.1f s, and the tags of its own slots in the first %.1f",
                 *(len(downloads), sum(it.stored.size_bytes for it in downloads) / 1e6),
                 *(now() - began, hot_seconds),
             )

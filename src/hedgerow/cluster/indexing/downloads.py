@@ -5,6 +5,7 @@ import os
 import weakref
 from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -15,26 +16,25 @@ from hedgerow.format import index_runs
 from hedgerow.format.claims import I64, Mask
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index.run import HEADER_BYTES, Damaged, Run, Sought
+from hedgerow.index.slots import Slots, members
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Lost
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.util.tasks import spawn
 
+_HOT = "tags", "spilled_tags", "coverage"
 _GAP_BLOCKS = 2
 """To read so few more costs less than another read."""
 _DENSE_FRACTION = 1 / 20
 """Once searches have needed so many of its blocks, a part is read whole. A span whose piece is lost costs k reads."""
-_READ_BLOCKS = 256
+_READ_BLOCKS = 512
 """Scattered blocks are read together, up to this many."""
-PARTS_AT_ONCE, _SCATTERED_AT_ONCE = 8, 8
+PARTS_AT_ONCE, _SCATTERED_AT_ONCE = 8, 16
 
 
 class Lanes:
     """The reads that one holder's searches wait for. A small search does not queue behind a large one's parts."""
 
     def __init__(self) -> None:
-        self.is_open = asyncio.Event()
-        """While it is clear, searches that would need a read are refused, and the background waits."""
-        self.is_open.set()
         self.parts, self.scattered = asyncio.Semaphore(PARTS_AT_ONCE), asyncio.Semaphore(_SCATTERED_AT_ONCE)
 
 
@@ -49,6 +49,8 @@ class Download:
         self._are_present = np.zeros(stored.block_count, bool)
         self._coming: dict[int, asyncio.Task[None]] = {}
         """For each part that is to be read whole, the task that will write it."""
+        self._scattering = asyncio.Lock()
+        """Searches take turns, since a question that is asked again needs the same blocks."""
         self._file = -1
         self.is_spoilt = False
         """Whether the objects cannot give the run, though they are listed."""
@@ -76,19 +78,26 @@ class Download:
             raise
         self.run.fetch = self._fetch_for
 
-    def hot_parts(self) -> list[int]:
-        """Those that a large search reads all over, whatever it finds: the ids' tags, and the values' coverage."""
-        at = self.run.parts
-        spans = (at.tags, at.id_entries), (at.spilled_tags, at.value_entries), (at.coverage, at.ending)
-        blocks = np.concatenate([_blocks(start, stop) for start, stop in spans if start < stop])
-        return [int(it) for it in np.unique(blocks // index_runs.PART_BLOCKS)]
+    def ranks(self, slots: Slots) -> list[int]:
+        """For each part, how late it is needed. Those of these slots come first, and rank 0 if they are hot.
 
-    async def fill(self, part: int) -> None:
-        """It is synced at once, so that others' fsyncs never wait long."""
-        await self._lanes.is_open.wait()
+        A large search reads hot parts all over, whatever it finds. Each stretch of a run is in the order of its slots.
+        """
+        ranks, all_slots = np.full(self.stored.part_count, 3), members(self.run.slots)
+        for at, (start, stop) in enumerate(pairwise(self.run.parts)):
+            edges = np.linspace(start, stop, len(all_slots) + 1).astype(int).tolist()
+            for slot, (first, end) in zip(all_slots, pairwise(edges), strict=True):
+                parts = np.unique(_blocks(first, end) // index_runs.PART_BLOCKS)
+                rank = 2 * (not slots >> slot & 1) + (self.run.parts._fields[at] not in _HOT)
+                ranks[parts] = np.minimum(ranks[parts], rank)
+        return [int(it) for it in ranks]
+
+    async def fill(self, part: int, syncs: bool) -> None:
+        """A sync after each part keeps others' fsyncs from ever waiting long."""
         if not self._present_in(part).all():
             await asyncio.shield(self._start_part(part, nullcontext()))
-        await asyncio.to_thread(os.fdatasync, self._file)
+        if syncs:
+            await asyncio.to_thread(os.fdatasync, self._file)
 
     def finish(self) -> None:
         assert self._are_present.all()
@@ -101,8 +110,6 @@ class Download:
     async def _fetch_for(self, asked: Sequence[Sought]) -> None:
         bits = index_runs.BLOCK_BITS
         while len(needed := self.run.needed_blocks(asked, self._are_present, bits)):
-            if not self._lanes.is_open.is_set():
-                raise Unavailable("another holder is copying that share of the index first")
             try:
                 await self._fetch(needed)
             except OSError as error:
@@ -119,13 +126,13 @@ class Download:
         are_dense = counts + [np.count_nonzero(self._present_in(it)) for it in parts.tolist()] > most
         reads = [self._start_part(it, self._lanes.parts) for it in parts[are_dense].tolist()]
         scattered = blocks[np.repeat(~are_dense, counts)]
-        batches = [scattered[at : at + _READ_BLOCKS] for at in range(0, len(scattered), _READ_BLOCKS)]
-        await map_limited(self._read_scattered, batches, _SCATTERED_AT_ONCE)
+        for at in range(0, len(scattered), _READ_BLOCKS):
+            await self._read_scattered(scattered[at : at + _READ_BLOCKS])
         for read in reads:
             await asyncio.shield(read)
 
     async def _read_scattered(self, blocks: I64) -> None:
-        async with self._lanes.scattered:
+        async with self._scattering, self._lanes.scattered:
             if len(absent := blocks[~self._are_present[blocks]]):
                 await self._read(_stretches(absent))
 

@@ -8,14 +8,13 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import answering, folders
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.copying import Copier
-from hedgerow.cluster.indexing.fellows import Fellows
+from hedgerow.cluster.indexing.fellows import Fellows, Passed, Returned, SharingShard
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.protocol import ARCHIVE
 from hedgerow.errors import Unavailable
 from hedgerow.index import histories
 from hedgerow.index.feed import Log
-from hedgerow.index.shard import Shard
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.util.tasks import spawn
 
@@ -23,6 +22,7 @@ _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 1
 _COPY_SECONDS = 1
 """A shard that is behind looks for stored runs this often."""
+_STARTING_SECONDS = 2
 _NEAR_SEGMENTS = 1024
 """A shard that hears of writes, and lacks no more than this, looks for none."""
 
@@ -31,13 +31,20 @@ logger = logging.getLogger(__name__)
 
 class Holding:
     def __init__(
-        self, peers: Peers, history: str, slots: Slots, log: Log, helpers: Helpers, catalog: Catalog
+        self,
+        peers: Peers,
+        history: str,
+        slots: Slots,
+        log: Log,
+        helpers: Helpers,
+        catalog: Catalog,
+        fellows: Fellows,
     ) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
-        fellows = Fellows(peers, slots)
         is_sparse, slots = slots == ARCHIVE, slots or ALL
         self.feed = HearingFeed(log, slots, helpers)
-        self.shard = Shard(
+        self.shard = SharingShard(
+            fellows,
             self.folder,
             self.feed,
             slots,
@@ -59,6 +66,16 @@ class Holding:
     def position(self) -> int:
         """How far it has the log in its own files and memory. It may answer for more, but slowly."""
         return max(self.shard.position - self._copier.missing_segments(), 0)
+
+    async def answer_passed(self, asked: Passed) -> Returned:
+        """It may have started a moment after the holder that asks."""
+        self.feed.hurry(asked.upto)
+        try:
+            async with asyncio.timeout(_STARTING_SECONDS):
+                await self.shard.reach(asked.upto)
+        except TimeoutError:
+            raise Unavailable("the index is catching up") from None
+        return await self.shard.answer_passed(asked)
 
     async def drop(self) -> None:
         """Once `follow` has ended. A question in progress is answered from what it had, or fails."""

@@ -16,6 +16,7 @@ from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import archive, folders, health, protocol
 from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.catalog import Catalog
+from hedgerow.cluster.indexing.fellows import PASS_ON, Fellows, Passed, Returned
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
 from hedgerow.cluster.indexing.protocol import ARCHIVE, Addressed, Announcement
@@ -47,6 +48,7 @@ class ShardServer:
         return {
             **protocol.ASK.served_by(partial(self._answer, Answerer.answer)),
             **protocol.CROWD.served_by(partial(self._answer, Answerer.crowd)),
+            **PASS_ON.served_by(self._answer_passed),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(lambda _: self._least(Holding.watch)),
@@ -100,11 +102,16 @@ class ShardServer:
 
     def _open(self, slots: Slots) -> Holding:
         catalog, log = archive.sources_of(slots, self._catalog, self._log)
-        return Holding(self._peers, self._history, slots, log, self._helpers, catalog)
+        fellows = Fellows(self._peers, self._incarnation, slots)
+        return Holding(self._peers, self._history, slots, log, self._helpers, catalog, fellows)
 
     async def _answer(self, work: Callable[[Answerer, Asked], Awaitable[T]], asked: Asked) -> T:
         await self._live.confirm(asked.voters_term)
         return await work(self._holding(asked).answerer, asked)
+
+    async def _answer_passed(self, asked: Passed) -> Returned:
+        await self._live.confirm(asked.voters_term)
+        return await self._holding(asked).answer_passed(asked)
 
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:

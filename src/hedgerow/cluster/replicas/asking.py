@@ -25,6 +25,8 @@ READS_A_CALL = 1024
 HUNG_SECONDS = 1
 """A call that is so much later is raced whatever the budget, and its holder is read around while it lasts."""
 LONGEST_AVOIDED_SECONDS = 60
+_EMPTY_SECONDS, _EMPTY_MISSES, _MISSES_A_HIT = 2, 8, 3
+"""A holder that lacks most of what it is asked for has lost its disk, and is read around for this long."""
 
 _Answer: TypeAlias = asyncio.Task[list[Given | None]]
 
@@ -55,6 +57,8 @@ class Asker:
         self._hedging = Hedging()
         self._left: defaultdict[str, dict[_Answer, float]] = defaultdict(dict)
         """For each machine, its calls that nobody waits for any more, and when they were due."""
+        self._misses: dict[str, tuple[int, float]] = {}
+        """For each machine, by how many its misses have lately outweighed its hits, and until when."""
 
     def nearness(self) -> Callable[[str], tuple[bool, bool, float]]:
         """A key that sorts the holders of whole copies. Reads that share it go to few machines."""
@@ -91,6 +95,7 @@ class Asker:
                 for answer, (id, asks, due) in list(calls.items()):
                     if answer in done:
                         del calls[answer]
+                        self._note_misses(id, answer.result(), clock())
                         for (search, read), given in zip(asks, answer.result(), strict=False):
                             search.note((id, read), given)
                         if rest := [it for it in asks[len(answer.result()) :] if it[0] in left]:
@@ -151,7 +156,17 @@ class Asker:
         answer.add_done_callback(left.pop)
         answer.add_done_callback(lambda _: timer.cancel())
 
+    def _note_misses(self, id: str, answer: list[Given | None], now: float) -> None:
+        if (misses := answer.count(None)) or id in self._misses:
+            count, until = self._misses.pop(id, (0, 0))
+            count = count * (now < until) + misses - _MISSES_A_HIT * (len(answer) - misses)
+            if count > 0:
+                self._misses[id] = min(count, 2 * _EMPTY_MISSES), now + _EMPTY_SECONDS
+
     def _is_ailing(self, id: str) -> bool:
+        misses, until = self._misses.get(id, (0, 0))
+        if misses >= _EMPTY_MISSES and asyncio.get_running_loop().time() < until:
+            return True
         if (left := self._left[id]) and next(
             iter(left.values())
         ) + HUNG_SECONDS < asyncio.get_running_loop().time():
