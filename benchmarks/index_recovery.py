@@ -110,12 +110,23 @@ def lose_power(folder, nodes):
     time.sleep(1)
     for node in nodes:
         if node["name"] in victims:
-            shutil.rmtree(node["data"])
+            Path(node["data"]).rename(node["data"] + ".lost")
     for path in (it for node in nodes for it in Path(node["data"]).rglob("*") if it.is_file()):
         with path.open("rb") as file:
             os.fdatasync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     return victims
+
+
+def settle(folder, nodes, puts_back):
+    """Old disks are whole again far sooner than empty ones."""
+    if puts_back:
+        command("cluster", "down", folder)
+    for node in nodes:
+        if (lost := Path(node["data"] + ".lost")).exists():
+            shutil.rmtree(node["data"] if puts_back else lost)
+            if puts_back:
+                lost.rename(node["data"])
 
 
 @click.group()
@@ -130,11 +141,13 @@ def main():
 @click.option(
     "--quiet-seconds", default=12, help="Between the load and the fault. With 0, the tail is at its longest."
 )
-@click.option("--check", is_flag=True, help="End with `hedgerow check`.")
+@click.option(
+    "--check", is_flag=True, help="Leave the emptied machines to be refilled, and end with `check`."
+)
 def run_locally(folder, nodes, sizes, quiet_seconds, check):
     try:
-        command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
         for rows in sizes:
+            command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
             cluster = json.loads((folder / "cluster.json").read_text())
             store, env = ("--store", cluster["url"]), os.environ | {"HEDGEROW_TOKEN": cluster["token"]}
             load = "--base", "b", "--rows", rows, "--load-only", "--payload-bytes", 0, "--ids", "ordered"
@@ -149,6 +162,7 @@ def run_locally(folder, nodes, sizes, quiet_seconds, check):
                 command("cluster", "up", folder)
                 pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
             print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
+            settle(folder, cluster["nodes"], puts_back=not check)
         if check:
             calls.wait_until_whole(nodes)
             print(command("check", *store, env=env).decode())
