@@ -19,7 +19,8 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import ARCHIVE, HELD, Addressed, archive_shares
 from hedgerow.cluster.replicas.haste import MAKE_WAY
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, Claims, Matches
+from hedgerow.format.claims import I64, Claims, Matches, Squeezed
+from hedgerow.index.run import Sought
 from hedgerow.index.shard import Shard, Written
 from hedgerow.index.slots import ALL, Slots, members
 from hedgerow.storage.hedging import first_answer
@@ -33,13 +34,13 @@ _PATIENCE_SECONDS = 8
 """After so long without the answer of the holder whose slots they are, this one fetches them too."""
 
 
-class _Sought(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+class _Claims(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     keys: bytes
     details: bytes
     exact: bool
 
     @classmethod
-    def of(cls, claims: Claims) -> "_Sought":
+    def of(cls, claims: Claims) -> "_Claims":
         return cls(claims.keys.tobytes(), claims.details.tobytes(), claims.exact)
 
     def claims(self) -> Claims:
@@ -51,8 +52,8 @@ class Passed(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
 
     voters_term: int
     upto: int
-    written: list[tuple[str, _Sought, int]]
-    probes: list[_Sought]
+    written: list[tuple[str, _Claims, int]]
+    probes: list[_Claims]
 
 
 Returned: TypeAlias = tuple[list[list[int] | None], list[list[bytes] | None]]
@@ -110,8 +111,8 @@ class Fellows:
             self._share,
             self._live.map.voters_term,
             upto,
-            [(name, _Sought.of(claims), last) for name, claims, last in written],
-            list(map(_Sought.of, probes)),
+            [(name, _Claims.of(_plain(claims)), last) for name, claims, last in written],
+            list(map(_Claims.of, probes)),
         )
         try:
             met, found = await PASS_ON.call(self._peers, node := self._live.node(id), asked)
@@ -132,14 +133,16 @@ class SharingShard(Shard):
             return await alone(upto, written, probes)
         met, found = [list[list[int] | None]() for _ in written], [list[Matches | None]() for _ in probes]
 
+        claims = [_plain(it.claims) for it in written]
+
         async def ask(taker: tuple[str, Slots]) -> None:
             id, slots = taker
-            of_written, of_probes = _within(slots, [it.claims for it in written]), _within(slots, probes)
+            of_written, of_probes = _within(slots, claims), _within(slots, probes)
             if not (of_written or of_probes):
                 return
             asked = (
                 upto,
-                [written[at]._replace(claims=written[at].claims.take(it)) for at, it in of_written.items()],
+                [written[at]._replace(claims=claims[at].take(it)) for at, it in of_written.items()],
                 [probes[at].take(it) for at, it in of_probes.items()],
             )
             tries = [partial(self._fellows.pass_on, id, *asked)] if id else []
@@ -160,6 +163,10 @@ class SharingShard(Shard):
         written = [Written(name, sought.claims(), last) for name, sought, last in asked.written]
         met, found = await super().answer(asked.upto, written, [it.claims() for it in asked.probes])
         return met, [None if it is None else [column.tobytes() for column in it] for it in found]
+
+
+def _plain(sought: Sought) -> Claims:
+    return sought.claims() if isinstance(sought, Squeezed) else sought
 
 
 def _within(slots: Slots, asked: Sequence[Claims]) -> dict[int, I64]:
