@@ -82,6 +82,7 @@ def test_a_removal_in_parts_is_on_one_side_of_an_import(store, n, fork, amid, mo
     one, two = fork(n.one), fork(n.two)
     one.import_rows(table("xy"))
     monkeypatch.setattr("hedgerow.engine.undoing.undo.MAX_ROWS", 1)
+    monkeypatch.setattr("hedgerow.engine.undoing.erasing.MAX_ROWS", 1)
     amid(lambda: one.remove(["x", "y"]), lambda: two.import_rows(table("xy")))
     assert fate(store, n.one, n.two) == (0, 2)
 

@@ -238,6 +238,9 @@ def light_values(page):
         entries = light_values(body[-(-count * bits // 8) :])
         assert len(entries) == n
         return [entries[body[i * bits // 8] >> i * bits % 8 & 2**bits - 1] for i in range(count)]
+    if form == 6:
+        (first,) = struct.unpack("<q", body)
+        return [struct.pack("<q", first + i) for i in range(count)]
     assert form == 5
     blocks = struct.unpack_from(f"<{-(-count // 32)}I", body, 3 * count)
     middles, found = body[3 * count + 4 * len(blocks) :], []

@@ -14,7 +14,7 @@ from spec_reader import id_claims, read_page, word_claims
 from hedgerow import values
 from hedgerow.format import claims
 
-EVEN, HEX, UNEVEN, CODED, EDITS = range(1, 6)
+EVEN, HEX, UNEVEN, CODED, EDITS, COUNTING = range(1, 7)
 COUNT = 700
 
 
@@ -77,6 +77,21 @@ def test_any_runs_read_as_they_were_written(name, page_bytes):
     assert values.as_page(read(array.type, pages, starts, lengths)) == values.as_page(
         values.canonical(expected)
     )
+
+
+def test_long_runs_of_links_take_a_page_each():
+    array = pa.array([*range(1 << 61, (1 << 61) + 100), *range(-70, 70), 5])
+    starts, offsets, data = values.counting_pages(array)
+    pages = [(starts[i], starts[i + 1], data[offsets[i] : offsets[i + 1]]) for i in range(len(starts) - 1)]
+    assert [(page[0], len(page)) for _, _, page in pages] == [(COUNTING, 20)] * 3
+    assert pa.concat_arrays([read_page(page, pa.schema([("", array.type)])) for _, _, page in pages]) == array
+    assert read(array.type, pages, [230, 98], [11, 4]) == pa.concat_arrays([array[230:], array[98:102]])
+    assert values.counting_pages(pa.array(range(0, 400, 2))) is None
+    page = pages[0][2]
+    wrong = [(type, page) for type in (pa.int32(), pa.binary(), pa.list_(pa.int64()))]
+    for type, stored in *wrong, (array.type, page[:-1]), (array.type, page + b"0"), (array.type, pages[2][2]):
+        with pytest.raises(ValueError, match="does not hold"):
+            read(type, [(0, 100, stored)], [0], [100])
 
 
 @pytest.mark.parametrize("array", [[1, None], [True], [[1]], [None], pa.array([b""], pa.binary(0))])

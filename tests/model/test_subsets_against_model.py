@@ -71,6 +71,7 @@ def test_subsets_agree_with_the_model(tmp_path, monkeypatch, number, shape):
         shrink_limits(monkeypatch, segment_rows)
         monkeypatch.setattr("hedgerow.engine.branching.subsets.PACK_BYTES", 100)
         monkeypatch.setattr("hedgerow.engine.branching.subsets._SEGMENTS_AT_ONCE", 2)
+        monkeypatch.setattr("hedgerow.engine.branching.subsets.MAX_ROWS", segment_rows // 2)  # More are many.
     history = WithSubsets(*(hedgerow.connect(tmp_path / name) for name in ("store", "copies")), id_count)
     try:
         history.run(range(number * STEPS, (number + 1) * STEPS))

@@ -468,8 +468,9 @@ def table_of(rows):
 
 def shrink_limits(monkeypatch, rows):
     """Make writes of several segments, and move every mask into the tree soon."""
-    for module in "format.segment", "engine.undoing.undo", "engine.drafting.moves":
+    for module in "format.segment", "engine.undoing.undo", "engine.undoing.erasing", "engine.drafting.moves":
         monkeypatch.setattr(f"hedgerow.{module}.MAX_ROWS", rows)
+    monkeypatch.setattr("hedgerow.values.light._LEAST_COUNTED", 1)
     for tail in "SHARED_TAIL", "PRIVATE_TAIL":
         monkeypatch.setattr(f"hedgerow.engine.landing.batch.{tail}", 6)
 

@@ -190,9 +190,10 @@ def test_a_wrong_answer_about_a_whole_commit_is_caught(monkeypatch, verdict):
             run(seed)
 
 
-def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):
+@pytest.mark.parametrize("dropped", [{"attaches": None}, {"counts": {}}], ids=["of rows", "of a key"])
+def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch, dropped):
     def careless(self, premises=Draft.premises):
-        return replace(premises(self), attaches=None)
+        return replace(premises(self), **dropped)
 
     monkeypatch.setattr(Draft, "premises", careless)
     # The model must catch it, without the engine's own check of its counts.

@@ -7,6 +7,11 @@ from hedgerow.format.notes import Notes
 MASK_BYTES_AN_ENTRY = 16
 
 
+def attaches_of(producer: str) -> str:
+    """Among a manifest's counts, that of the commits which changed this producer's values. It names no column."""
+    return "/" + producer
+
+
 class Prepared(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """The tree that a large change makes of the head on which it was planned. No commit stores this record."""
 
@@ -30,7 +35,7 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True, forbid_unknown
     states: dict[int, int] = {}
     """For each segment that is held differently afterwards, all of its state but the shadow. Flags are only added."""
     counts: dict[str, int] = {}
-    """How many more rows have each column."""
+    """How many more rows have each column, and 1 for `attaches_of` each producer whose values it changes."""
     changes_values: bool = False
     types: dict[str, bytes] = {}
     """Those to widen the schema by. An empty one only notes a key of removed rows."""
@@ -77,7 +82,7 @@ class Premises(msgspec.Struct, array_like=True, omit_defaults=True, forbid_unkno
     rows: int | None = None
     """The manifest's count of the same name, for a plan that rests on the absence of rows that it does not store."""
     counts: dict[str, int] = {}
-    """How many rows have each of these keys, for a plan that rests on their absence from cells that it leaves empty."""
+    """The manifest's, for a plan that rests on some keys' absence from cells, or on all of a producer's values."""
 
 
 class Counts(msgspec.Struct, array_like=True, omit_defaults=True):

@@ -22,6 +22,8 @@ from hedgerow.storage.objects import NAME_LENGTH, Bytes
 T = TypeVar("T")
 Pointer: TypeAlias = str
 _COMPRESSED_BYTES = 4096
+_COUNTS_ATTACHES = 6
+"""A plan that an earlier format kept does not count `attaches_of` its producers, so its merge must plan afresh."""
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):
@@ -64,7 +66,7 @@ class Base(msgspec.Struct, frozen=True, array_like=True, tag=0):
     types: dict[str, bytes] = {}
     """The type of each row column, and of each "producer/key". It is empty for one that was freed."""
     counts: dict[str, int] = {}
-    """How many rows have each of those."""
+    """How many rows have each of those, and `attaches_of` each producer."""
     old_notes: dict[str, str] = {}
     """Those of formats 2 to 4. A branch's next base has them in `notes`."""
     shared: Pointer | None = None
@@ -258,6 +260,8 @@ def decode(name: str, data: Bytes) -> Pack:
             tuple(map(whole, commit.parents)),
             commit.last_detach and whole(commit.last_detach),
         )
+        if commit.plan and commit.plan.change.changes_values and stored.version < _COUNTS_ATTACHES:
+            commit = replace(commit, plan=None)
         if (plan := commit.plan) and (text := plan.change.old_notes):
             plan.change = replace(plan.change, old_notes={}, notes=from_text(text))
         if (lineage := commit.lineage) and (root := lineage.root) and len(root.node) <= NAME_LENGTH:

@@ -28,6 +28,8 @@ PAGE_BYTES = values.PAGE_BYTES
 _HASH_BYTES = 16
 CELL = "\tcell"
 """It ends the name of each column of puts, removals and pasts. No key can have a tab in its name."""
+LINK = "\tlink"
+"""It ends the name of each column of links. Those to whole segments count up, and so take a few bytes a segment."""
 AGAIN_PRODUCER = "/removed"
 """Marks the ids that a `remove` named when they were gone already. A commit sees such a segment, and never holds it."""
 
@@ -265,7 +267,8 @@ def encode(
     first = offset = sum(map(len, parts))
     described, all_bytes = {}, 0
     for name, array in columns.items():
-        starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
+        counted = values.counting_pages(array) if name.endswith(LINK) else None
+        starts, ends, pages = counted or values.light_pages(array, PAGE_BYTES) or _batches(array)
         offsets, sums = [offset + end for end in ends], _sums(pages, ends)
         plain_bytes = max(array.nbytes, ends[-1])
         if APART in columns and name == "payload":

@@ -2,7 +2,7 @@
 
 from typing import TypeVar
 
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, Mask
 
 _States = TypeVar("_States", int, I64)
 
@@ -26,6 +26,12 @@ HELD = ROWS | LIVE | MASKED
 
 def check_of(object_name: str) -> int:
     return int(object_name[-6:], 16) >> 1 or 1
+
+
+def is_unrivalled(states: I64) -> Mask:
+    """Whether the commit holds all of each segment, and nothing else that claims any of the same cells."""
+    found: Mask = states & (LIVE | MASKED | CONTESTED) == LIVE
+    return found
 
 
 def shadowed(state: _States) -> _States:

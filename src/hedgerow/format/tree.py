@@ -105,12 +105,16 @@ async def rewrite(
     states: Mapping[int, int],
     new_masks: Mapping[int, bytes],
     out: list[Node],
+    drafted: Mapping[int, OpenLeaf] = {},
 ) -> tuple[Pointer, int]:
-    """Append to `out` the nodes of a tree with these states and masks. Returns its root within `out`, and its rows."""
-    leaves = {
-        index: add_leaf(changed_leaf(await nodes.find_leaf(root, index), index, own, new_masks, out), out)
-        for index, own in sorted(by_leaf(states).items())
-    }
+    """Append to `out` the nodes of a tree with these states and masks. Returns its root within `out`, and its rows.
+
+    The `drafted` leaves take the place of the stored ones first.
+    """
+    leaves, changes = {}, by_leaf(states)
+    for index in sorted({*changes, *drafted}):
+        old = drafted.get(index) or await nodes.find_leaf(root, index)
+        leaves[index] = add_leaf(changed_leaf(old, index, changes.get(index, {}), new_masks, out), out)
     return await relink(nodes, root, leaves, out)
 
 

@@ -51,6 +51,10 @@ static Bytes pairs(Bytes in, i64 at) { return part(in, at + 4, number(in, at, 4)
 
 static int parse(Page *page) {
     Bytes all = {page->view.buf, page->view.len}, head = part(all, 8, number(all, 4, 4));
+    if (number(all, 0, 4) == COUNTING) {
+        page->light = (Light){COUNTING, number(all, 4, 4), 8, .bytes = part(all, HEAD_BYTES, 8)};
+        return all.size == HEAD_BYTES + 8 && number(all, 8, 4) == 8;
+    }
     if (number(all, 0, 4) != UINT32_MAX) return light_parse(&page->light, all, 1);
     i64 batch = follow(head, number(head, 0, 4), 2);
     page->nodes = pairs(head, follow(head, batch, 1));
@@ -68,8 +72,9 @@ static int descend(Job *job, int layout, i64 width) {
     for (Page *page = job->pages; page < job->pages + job->count; page++) {
         if (!page->view.obj) continue;
         if (page->light.form) {
-            int is_even = page->light.form == EVEN && page->light.width == width;
-            if (job->node || !(layout == BYTES || (layout == FIXED && is_even))) return 0;
+            int counts = page->light.form == COUNTING;
+            int is_even = (counts || page->light.form == EVEN) && page->light.width == width;
+            if (job->node || !((layout == BYTES && !counts) || (layout == FIXED && is_even))) return 0;
             page->length = page->light.count;
             continue;
         }
@@ -149,6 +154,11 @@ static int fill(Job *job, int layout, i64 width, const Piece *pieces, const Piec
         Page *page = &job->pages[piece.page];
         const u8 *from = page->first.at;
         if (valid) copy_bits(valid, at, page->valid.at, piece.start, piece.length);
+        if (page->light.form == COUNTING) {
+            uint64_t next = (uint64_t)number(page->light.bytes, 0, 8) + piece.start;
+            for (i64 j = 0; j < piece.length; j++, next++) memcpy(first + (at + j) * 8, &next, 8);
+            continue;
+        }
         if (page->light.form) {
             u8 *to = offsets ? second + end : first + at * width;
             if (!light_copy(&page->light, piece.start, piece.length, to, offsets ? offsets + at + 1 : NULL, end))

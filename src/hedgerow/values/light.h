@@ -9,7 +9,7 @@ typedef uint32_t u32;
 typedef uint8_t u8;
 typedef struct { const u8 *at; i64 size; } Bytes;
 
-enum { EVEN = 1, HEX, UNEVEN, CODED, EDITS };
+enum { EVEN = 1, HEX, UNEVEN, CODED, EDITS, COUNTING }; /* Only _assembly.c reads the last, which no request has. */
 #define HEAD_BYTES 12
 #define MOST_ENTRIES 256
 #define EDITS_IN_BLOCK 32

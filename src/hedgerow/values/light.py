@@ -3,6 +3,8 @@
 A call to pyarrow costs a busy node more than a hundred values do, so `Light` and `Flat` make no array until asked.
 """
 
+import struct
+from itertools import pairwise
 from typing import Annotated, ClassVar, NamedTuple, TypeAlias
 
 import msgspec
@@ -22,6 +24,9 @@ LIGHT_TYPES = {name: pa.type_for_alias(name) for name in ("string", "binary", *_
 _KINDS = {type.id: name for name, type in LIGHT_TYPES.items()}
 _WIDTHS = {name: shape(type)[1] for name, type in LIGHT_TYPES.items()} | {"string": 0, "binary": 0}
 _START = np.zeros(1, np.int64)
+_COUNTING, _COUNTING_PAGE = 6, struct.Struct("<IIIq")
+_LEAST_COUNTED = 64
+"""With fewer values a page on average, finding the pages would take longer than reading the values."""
 
 
 class Paged(NamedTuple):
@@ -118,6 +123,19 @@ def light_pages(column: Column, page_bytes: int = PAGE_BYTES) -> Paged | None:
     if column.null_count or not (layout == Layout.BYTES or (layout == Layout.FIXED and width)):
         return None
     return Paged(*_encode(column, width * (layout == Layout.FIXED), page_bytes)[1:])
+
+
+def counting_pages(column: Column) -> Paged | None:
+    """A page for each run of 64-bit integers that count up by one, if the runs are long."""
+    if not isinstance(column, pa.Int64Array) or column.null_count:
+        return None
+    numbers = column.to_numpy()
+    breaks = np.flatnonzero(numbers[1:] != numbers[:-1] + 1) + 1
+    if (len(breaks) + 1) * _LEAST_COUNTED > len(numbers):
+        return None
+    starts = [0, *breaks.tolist(), len(numbers)]
+    data = b"".join(_COUNTING_PAGE.pack(_COUNTING, b - a, 8, numbers[a]) for a, b in pairwise(starts))
+    return Paged(starts, list(range(0, len(data) + 1, _COUNTING_PAGE.size)), data)
 
 
 def _encode(array: pa.Array, width: int, page_bytes: int) -> tuple[int, list[int], list[int], memoryview]:

@@ -2,11 +2,12 @@
 
 No filter rejects a removed sample, so it keeps each removal, with the hidden keys, and a merge of it brings them.
 It has not seen what it leaves out, so a merge of it takes none of that away, and a merge into it brings the rest.
-Making one takes a bit of memory for each row. Its tree is stored as it grows, in packs that have no commit.
+For few rows, the index says where their values lie, and no other segment is read. For many, all are gone through.
+Its tree is stored as it grows, in packs that have no commit.
 """
 
-import asyncio
 from collections import Counter
+from contextlib import suppress
 from datetime import datetime
 from typing import NamedTuple
 
@@ -14,28 +15,34 @@ import numpy as np
 from msgspec.structs import replace
 
 from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.engine.branching import choosing
+from hedgerow.engine.branching.choosing import Choice
 from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.address_set import AddressSet
+from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.drafting.preparing import PACK_BYTES, store_nodes
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after, set_back_after
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.reading.passing import Passing
-from hedgerow.engine.reading.scan_order import held_positions
+from hedgerow.errors import Unavailable
 from hedgerow.format import facts, masks, tree
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, claimed_addresses, grouped
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, among, claimed_addresses, distinct, joined
 from hedgerow.format.notes import MERGED
 from hedgerow.format.pack import Node, Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS
 from hedgerow.storage.objects import epoch_of
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import map_eagerly, map_limited
 
 _STATE_BYTES = 32
 _SEGMENTS_AT_ONCE = 16
-_SPANS_AT_ONCE = 8
+_PRODUCERS_AT_ONCE = 4
+_LEAST_TIMES_FEWER = 32
+_MOST_LOOKED_UP = 1 << 22
 
 
 async def make(
@@ -45,15 +52,12 @@ async def make(
     engine, intent = attempt.engine, attempt.intent
     parent_id = await attempt.resolve(name)
     parent, source = await engine.commits.get(parent_id), await engine.commits.version(parent_id)
-    forgotten = _Rows(source.manifest.last)
     if isinstance(where, Claims):
-        chosen = await _all_but(engine, source, where, forgotten)
+        choice = await choosing.all_but(engine, source, where)
     else:
-        passing = await Passing.of(engine, parent_id, source, where)
-        await passing.check()
-        chosen = await _choose(source, passing)
+        choice = await choosing.by_filter(engine, parent_id, source, where)
     epoch = max(attempt.fence.epoch, epoch_of(parent_id))
-    subset, nodes = _Subset(attempt, epoch, source, chosen, forgotten), list[Node]()
+    subset, nodes = _Subset(attempt, epoch, source, choice), list[Node]()
     notes = source.notes.without(MERGED)  # It lacks some of what its parent has merged.
     manifest = await (await subset.build()).flushed(parent.depth + 1, nodes, notes)
     lost = sum(
@@ -87,58 +91,6 @@ async def make(
     return (await engine.commits.write(epoch, [commit], nodes))[0]
 
 
-class _Rows:
-    """A set of addresses, at a bit each. Segments are added in order."""
-
-    def __init__(self, last: int) -> None:
-        self._starts, self._sizes = np.zeros((2, last + 1), np.int64)
-        self._bits = bytearray(1)
-
-    def add(self, number: int, positions: I64) -> None:
-        if len(positions):
-            held = np.zeros(positions[-1] + 1, bool)
-            held[positions] = True
-            self._starts[number], self._sizes[number] = 8 * len(self._bits), len(held)
-            self._bits += np.packbits(held, bitorder="little").tobytes()
-
-    def has(self, addresses: I64) -> Mask:
-        numbers, positions = addresses >> POSITION_BITS, addresses & POSITION_MASK
-        at = (self._starts[numbers] + positions) * (positions < self._sizes[numbers])
-        found: Mask = np.frombuffer(self._bits, np.uint8)[at >> 3] >> (at & 7).astype(np.uint8) & 1 != 0
-        return found
-
-
-async def _choose(source: Version, passing: Passing) -> _Rows:
-    chosen, ahead, spans = _Rows(source.manifest.last), np.zeros(0, bool), range(passing.parts)
-    async for numbers, states in source.live():
-        for number in numbers[states & ROWS != 0].tolist():
-            positions = await held_positions(source, number)
-            while len(ahead) < len(positions):
-                ahead = np.concatenate([ahead, *await map_limited(passing.mask, spans[:_SPANS_AT_ONCE])])
-                spans = spans[_SPANS_AT_ONCE:]
-            chosen.add(number, positions[ahead[: len(positions)]])
-            ahead = ahead[len(positions) :]
-        await asyncio.sleep(0)
-    return chosen
-
-
-async def _all_but(engine: Engine, source: Version, claims: Claims, forgotten: _Rows) -> _Rows:
-    """The rows of all other ids. It adds the rows and revisions of these to `forgotten`."""
-    found, chosen = [np.zeros(0, np.int64)], _Rows(source.manifest.last)
-    for start in range(0, len(claims.keys), MAX_ROWS):
-        part = claims.take(slice(start, start + MAX_ROWS))
-        found += await lookup.find(source, await lookup.probe(engine, source, part), len(part.keys))
-    addresses = np.setdiff1d(np.concatenate(found), 0)
-    for number, at in grouped(addresses >> POSITION_BITS):
-        forgotten.add(number, addresses[at] & POSITION_MASK)
-    async for numbers, states in source.live():
-        for number in numbers[states & ROWS != 0].tolist():
-            positions = await held_positions(source, number)
-            chosen.add(number, positions[~forgotten.has(number << POSITION_BITS | positions)])
-        await asyncio.sleep(0)
-    return chosen
-
-
 class _Live(NamedTuple):
     number: int
     state: int
@@ -146,14 +98,15 @@ class _Live(NamedTuple):
 
 
 class _Subset:
-    def __init__(
-        self, attempt: Attempt, epoch: int, source: Version, chosen: _Rows, forgotten: _Rows
-    ) -> None:
+    def __init__(self, attempt: Attempt, epoch: int, source: Version, choice: Choice) -> None:
         self._attempt, self._engine, self._epoch = attempt, attempt.engine, epoch
-        self._source, self._chosen, self._forgotten = source, chosen, forgotten
-        self._anchors = np.zeros(0, np.int64)
-        """Ascending, and ending in one that no row has: where the kept ids have their hidden keys."""
+        self._source, (self._chosen, self._forgotten) = source, choice
+        self._anchors = NO_SEGMENTS
+        """In order, where the kept ids have their keys, if they have a revision."""
+        self._found: AddressSet | None = None
+        """The values to hold, if the index was asked for them."""
         self._root: Pointer | None = None
+        self._leaves: dict[int, tree.OpenLeaf] = {}
         self._states: dict[int, int] = {}
         self._masks: dict[int, bytes] = {}
         self._size_bytes = self._rows = 0
@@ -161,26 +114,28 @@ class _Subset:
         self.packs: list[str] = []
 
     async def build(self) -> Version:
-        source, anchors = self._source, [np.array([np.iinfo(np.int64).max])]
-        async for numbers, states in source.live():
-            revising = [
-                each for each in await self._entries(numbers, states) if each.segment.producer == ROW_PRODUCER
-            ]
-            anchors += await map_limited(self._anchors_in, revising, 4)
-        self._anchors = np.unique(np.concatenate(anchors))
+        source, revising = self._source, await self._revising()
+        self._anchors = joined(await map_limited(self._anchors_in, revising, 4))
+        wanted = None
+        if _are_few(len(self._chosen) + len(self._anchors), source):
+            self._found = await self._find_values()
+            revised = np.array([each.number for each in revising], np.int64)
+            wanted = joined([self._chosen.segments, self._found.segments, revised])
+        may_have_notes = await _may_have_old_notes(self._engine, source)
         async for numbers, states in source.live(LIVE | SEEN | CONTESTED):
-            # A segment that was seen got no shadow from its rivals, so any that is left out counts as contested.
-            self._states |= dict(zip(numbers.tolist(), (states & SHADOWS | CONTESTED).tolist(), strict=True))
-            self._states |= dict.fromkeys(await withdrawals.old_notes(self._engine, numbers, states), SEEN)
-            self._size_bytes += _STATE_BYTES * len(numbers)
-            live = await self._entries(numbers[states & LIVE != 0], states[states & LIVE != 0])
-            for start in range(0, len(live), _SEGMENTS_AT_ONCE):
+            self._leave_out(numbers, states)
+            if may_have_notes:
+                self._states |= dict.fromkeys(
+                    await withdrawals.old_notes(self._engine, numbers, states), SEEN
+                )
+            at = np.flatnonzero(states & LIVE)
+            at = at if wanted is None else at[among(numbers[at], wanted)]
+            live = await self._entries(numbers[at], states[at])
+            for start in range(0, len(live) or 1, _SEGMENTS_AT_ONCE):
                 if self._size_bytes >= PACK_BYTES:
                     await self._store()
                 await map_eagerly(self._narrow, live[start : start + _SEGMENTS_AT_ONCE], _SEGMENTS_AT_ONCE)
-                await asyncio.sleep(
-                    0
-                )  # Other requests get their turn, even if all that this reads is at hand.
+                await pace.give_way()
         manifest = replace(
             source.manifest,
             rows=self._rows,
@@ -192,7 +147,49 @@ class _Subset:
             attaches=source.manifest.attaches + 1,
             removals=source.manifest.removals + 1,
         )
-        return Version(source.nodes, manifest, replace(source.base, root=self._root), source.shared)
+        base = replace(source.base, root=self._root)
+        return Version(source.nodes, manifest, base, source.shared, drafted=self._leaves)
+
+    def _leave_out(self, numbers: I64, states: I64) -> None:
+        """Begin a leaf. A segment that was seen got no shadow from its rivals, so any that is left out is contested."""
+        if len(numbers):
+            left_out = np.zeros_like(tree.EMPTY_LEAF.states)
+            left_out[numbers & tree.LEAF_MASK] = states & SHADOWS | CONTESTED
+            self._leaves[int(numbers[0]) >> tree.LEAF_BITS] = tree.EMPTY_LEAF._replace(states=left_out)
+            self._size_bytes += len(left_out)
+
+    async def _revising(self) -> list[_Live]:
+        """The segments of revisions of rows. Each has a rival, so no uncontested one need be looked at."""
+        segments, found = self._engine.segments, list[_Live]()
+        async for numbers, states in self._source.live():
+            at = np.flatnonzero(states & (ROWS | CONTESTED) == CONTESTED)
+            kinds = await segments.kinds.get(numbers[at])
+            of_rows = [n for n in distinct(kinds).tolist() if segments.kind(n).producer == ROW_PRODUCER]
+            at = at[np.isin(kinds, of_rows)]
+            found += await self._entries(numbers[at], states[at])
+        return found
+
+    async def _find_values(self) -> AddressSet:
+        """Ask the index for all the revisions of the chosen rows and of the anchors, and count those that show."""
+        engine, source, found = self._engine, self._source, AddressSet()
+        addresses = joined([self._chosen.addresses(), self._anchors])
+
+        async def find(producer: str, keys: list[str], part: I64) -> I64:
+            rows, is_chosen = RowSet.of(part), self._chosen.has(part)
+            matches = await lookup.probe_live(engine, rows.claims(producer), source)
+            for group, runs in await lookup.find_runs(engine, source, producer, keys, rows, matches):
+                count = int(np.count_nonzero(runs.expanded(len(part))[is_chosen]))
+                self.counts.update({key_column(producer, key): count for key in group})
+            return await lookup.find_all(engine, source, producer, rows, matches)
+
+        async def find_producer(producer: str, keys: list[str]) -> None:
+            parts = (addresses[start : start + MAX_ROWS] for start in range(0, len(addresses), MAX_ROWS))
+            await found.add(joined([await find(producer, keys, part) for part in parts]))
+
+        await map_limited(
+            lambda it: find_producer(*it), source.keys_by_producer().items(), _PRODUCERS_AT_ONCE
+        )
+        return found
 
     async def _entries(self, numbers: I64, states: I64) -> list[_Live]:
         entries = await self._engine.segments.entries(numbers.tolist())
@@ -203,14 +200,19 @@ class _Subset:
     async def _narrow(self, live: _Live) -> None:
         number, state, segment = live
         if segment.producer is None:
-            kept = self._chosen.has(addresses_of(number, segment))
+            kept = self._chosen.positions(number, segment.size)
             rows = int(np.count_nonzero(kept))
             self._rows += rows
             self.counts.update(dict.fromkeys(await self._engine.segments.row_columns(segment), rows))
             state = state & ~ROWS | rows
+        elif segment.producer == ROW_PRODUCER:
+            kept = await self._revisions(live)
+        elif self._found is None:
+            kept = await self._values(live)
         else:
-            kept = await (self._revisions if segment.producer == ROW_PRODUCER else self._values)(live)
+            kept = self._found.positions(number, segment.size)
         if kept.any():
+            self._size_bytes += _STATE_BYTES
             self._states[number] = state if kept.all() else state & ~SEEN | MASKED | CONTESTED
             if not kept.all():
                 self._masks[number] = masks.encode(masks.cuts_of(kept))
@@ -248,14 +250,25 @@ class _Subset:
             self.counts.update(
                 {key_column(segment.producer, key): int(count) for key, count in counts.items()}
             )
-        if len(self._anchors) == 1:
-            return shown
-        kept: Mask = shown | held & (self._anchors[self._anchors.searchsorted(rows)] == rows)
+        kept: Mask = shown | held & among(rows, self._anchors) if len(self._anchors) else shown
         return kept
 
     async def _store(self) -> None:
         """Put what is pending into the tree."""
         engine, nodes = self._engine, list[Node]()
-        root, _ = await tree.rewrite(engine.commits, self._root, self._states, self._masks, nodes)
+        root, _ = await tree.rewrite(
+            engine.commits, self._root, self._states, self._masks, nodes, self._leaves
+        )
         self.packs.append(name := await store_nodes(engine, self._attempt.fence, self._epoch, nodes))
-        self._root, self._states, self._masks, self._size_bytes = name + root, {}, {}, 0
+        self._root, self._leaves, self._states, self._masks, self._size_bytes = name + root, {}, {}, {}, 0
+
+
+def _are_few(rows: int, source: Version) -> bool:
+    """Whether it is quicker to ask the index for their values than to go through all segments, and fits in memory."""
+    return rows <= min(max(MAX_ROWS, source.manifest.rows // _LEAST_TIMES_FEWER), _MOST_LOOKED_UP)
+
+
+async def _may_have_old_notes(engine: Engine, source: Version) -> bool:
+    with suppress(Unavailable):  # A subset needs no object that it does not read.
+        return await withdrawals.goes_back_to(engine, source, withdrawals.LAST_UNMARKED_FORMAT)
+    return True

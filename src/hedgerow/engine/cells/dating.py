@@ -26,7 +26,7 @@ from hedgerow.engine.rules.stored_cells import REMOVED_BYTES, split
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.notes import REVERTS
 from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_hash
-from hedgerow.format.segment import Segment
+from hedgerow.format.segment import LINK, Segment
 from hedgerow.format.states import SEEN
 from hedgerow.storage.objects import Absent
 
@@ -119,7 +119,7 @@ async def _may_be_write(engine: Engine, entry: Segment, column: str) -> bool:
     rows = [each for each in (await engine.segments.entries(record.segments)).values() if not each.producer]
     if any(each.op_id != op_id for each in await engine.segments.headers(rows)):
         return False
-    link = column.removesuffix(value_revisions.NAMES) + value_revisions.LINK
+    link = column.removesuffix(value_revisions.NAMES) + LINK
     links = (await engine.segments.read(entry, {link: pa.int64()}))[link].fill_null(0).to_numpy()
     followed = await engine.segments.entries(distinct(links[links > 0] >> POSITION_BITS).tolist())
     removals = np.array([number for number, each in followed.items() if each.is_removal], np.int64)

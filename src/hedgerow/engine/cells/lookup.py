@@ -318,6 +318,17 @@ async def find_runs(
     return found
 
 
+async def find_all(engine: Engine, version: Version, producer: str, rows: RowSet, matches: Matches) -> I64:
+    """Every address at which a version holds a revision for these rows, be it overlaid or not."""
+    families = (await complete_for(matches, version)).families()
+    matches = matches.spread(families, np.flatnonzero(await version.are_live(families[1])))
+    matches = matches.take(await version.are_live(matches.numbers()))
+    kinds = await engine.segments.kinds.get(matches.numbers())
+    own = [kind for kind in distinct(kinds).tolist() if engine.segments.kind(kind).producer == producer]
+    runs = await _held(version, _runs(rows, matches.take(np.isin(kinds, own))))
+    return ranges(runs.stored, runs.lengths)
+
+
 async def _held(version: Version, runs: Runs) -> Runs:
     """The parts of these runs that no mask hides."""
     is_masked = await version.states(runs.stored >> POSITION_BITS) & MASKED != 0

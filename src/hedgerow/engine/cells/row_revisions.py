@@ -28,14 +28,13 @@ from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct, grouped
-from hedgerow.format.segment import CELL
+from hedgerow.format.segment import CELL, LINK
 from hedgerow.format.states import SEEN
 
 Anchors: TypeAlias = dict[bytes, int]
 """By the name of the payload, with the place in it."""
 _COLUMNS = dict.fromkeys((CELL, "names", "removals", "past"), pa.binary())
 """Format 2 wrote the last three in place of the first."""
-_LINK = "\tlink"
 NO_PAYLOAD: bytes = values.value_names(pa.nulls(1))[0].as_py()
 _ANCHOR_BYTES = NAME_BYTES + 8
 _LAST_PLACELESS_FORMAT = 4
@@ -51,9 +50,9 @@ class RowRevisions(NamedTuple):
 async def read(engine: Engine, found: Found) -> RowRevisions:
     segments = engine.segments
     contents, payloads = await names_at(segments, found.rows)
-    stored = await segments.take(found.revisions, _COLUMNS | {_LINK: pa.int64()})
+    stored = await segments.take(found.revisions, _COLUMNS | {LINK: pa.int64()})
     revisions, added = found.revisions, list[Step]()
-    if len(linked := np.flatnonzero(stored.pop(_LINK).fill_null(0).to_numpy())):
+    if len(linked := np.flatnonzero(stored.pop(LINK).fill_null(0).to_numpy())):
         revisions = revisions.copy()
         revisions[linked], cells = await _follow(engine, revisions[linked])
         stored, added = await segments.take(revisions, _COLUMNS), [adding(linked, cells)]
@@ -74,7 +73,7 @@ async def _follow(engine: Engine, revisions: I64) -> tuple[I64, pa.Array]:
     labels, sets = np.zeros_like(at), [list[Cell]()]
     while len(at):
         cells, link = (
-            await engine.segments.take(revisions[at], {CELL: pa.binary(), _LINK: pa.int64()})
+            await engine.segments.take(revisions[at], {CELL: pa.binary(), LINK: pa.int64()})
         ).values()
         links = link.fill_null(0).to_numpy()
         at, cells, links = at[links != 0], cells.filter(links != 0), links[links != 0]
@@ -134,7 +133,7 @@ def columns(cells: list[bytes], anchors: list[Anchors], links: I64, at: I64) -> 
         ],
     }
     found = {name: values.canonical(pa.array(column, pa.binary())) for name, column in encoded.items()}
-    return found | {_LINK: pa.array(links[at])} if links[at].any() else found
+    return found | {LINK: pa.array(links[at])} if links[at].any() else found
 
 
 async def names_at(segments: Segments, rows: I64, with_places: bool = True) -> tuple[pa.Array, pa.Array]:

@@ -25,12 +25,12 @@ from hedgerow.engine.rules import merge_rules, stored_cells
 from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
-from hedgerow.format.claims import I64, POSITION_BITS, Mask
+from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Mask, joined, run_starts
 from hedgerow.format.derivations import BASIS, OWN
-from hedgerow.format.segment import CELL, Segment
+from hedgerow.format.segment import CELL, LINK, Segment
 
-LINK, NAMES, REMOVALS, PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
-"""These and `CELL` follow a key's name in those of its other columns. Formats 1 and 2 wrote the last three."""
+NAMES, REMOVALS, PAST = "\tnames", "\tremovals", "\tpasts"
+"""Like `LINK` and `CELL`, these follow a key's name in those of its other columns. Formats 1 and 2 wrote them."""
 _AFTER_REMOVALS, _BY_ATTACH, _OF_FIRST = 1 << 60, 1 << 61, 1 << 62
 """Added to a link's address: the revision there is not plain; the write is a plain attach; it copies a first one."""
 WHOLE = _BY_ATTACH
@@ -143,6 +143,21 @@ async def read_from(segments: Segments, segment: Segment, stored: I64) -> dict[s
 
 async def are_all_first(segments: Segments, segment: Segment) -> bool:
     return not segment.is_removal and len((await segments.header(segment)).columns) == len(segment.keys)
+
+
+async def firsts_followed(segments: Segments, segment: Segment) -> I64:
+    """If it only removes or replaces the values of some segments of first revisions, those, and else none."""
+    if segment.has_cells or len((await segments.header(segment)).columns) != 2 * len(segment.keys):
+        return NO_SEGMENTS
+    found = []
+    for column in (await segments.read(segment, {key + LINK: pa.int64() for key in segment.keys})).values():
+        if column.null_count or (links := column.to_numpy()).min() <= 0 or links.max() >= _AFTER_REMOVALS:
+            return NO_SEGMENTS
+        found.append((numbers := links >> POSITION_BITS)[run_starts(numbers)])
+    followed = await segments.entries(joined(found).tolist())
+    await segments.headers(followed.values())
+    are_first = all([await are_all_first(segments, each) for each in followed.values()])
+    return np.fromiter(followed, np.int64) if are_first else NO_SEGMENTS
 
 
 async def bases_at(segments: Segments, key: str, stored: I64) -> I64:

@@ -1,7 +1,7 @@
 """The log, which numbers the segments. Its order decides which of two rivals must notice the other."""
 
 from bisect import bisect
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cached_property
 from typing import TypeAlias
 
@@ -11,11 +11,11 @@ from hedgerow.engine.data import claims
 from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages, bytes_of
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.claims import Claims
+from hedgerow.format.claims import Claims, decode_words
 from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.gathering import Get, gathered
+from hedgerow.storage.gathering import Get, gathered, get_many
 from hedgerow.storage.objects import Bytes, Objects, Span
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.storage.rereading import reread
@@ -154,6 +154,13 @@ class Log:
     async def all_claims(self, segment: Segment, whole: Bytes | None = None) -> Claims:
         """In the order of their positions. The caller may have read its `whole` object."""
         return await claims.read(claims.within(whole) if whole else self._get, await self._secrets(), segment)
+
+    async def claims_of_values(self, segments: Sequence[Segment]) -> list[Claims]:
+        """`all_claims`, for segments of values. Each machine is asked once for all that it has."""
+        if any(each.stores_claims for each in segments):
+            return await map_limited(self.all_claims, segments)
+        stored = await get_many(self._objects, [(each.object, each.words_span()) for each in segments])
+        return [decode_words(it.producer or "", words) for it, words in zip(segments, stored, strict=True)]
 
     async def is_lost(self, segment: Segment) -> bool:
         """Whether all who might hold its object have answered, and none has an intact copy."""

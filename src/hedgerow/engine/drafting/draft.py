@@ -39,7 +39,7 @@ from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
-from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.change import Change, Counts, Plan, Premises, attaches_of
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.detaches import Detached
@@ -125,8 +125,11 @@ class Draft:
         self.superseded: set[str] = set()
         """Those for which it takes the right to replace. A merge works that out in full only for a protected branch."""
         self._restores_freely = False
-        self.revises_rows = self.spoils_plans = self.changes_values = False
-        self.rests_on_all_values = self.rests_on_all_rows = False
+        self.attached: set[str] = set()
+        """The producers of the segments of values that a large merge has taken in bulk."""
+        self.revises_rows = self.spoils_plans = self.rests_on_all_rows = False
+        self.rests_on_values_of: set[str] = set()
+        """The producers none of whose values may change, whether or not their rows show."""
         self.rests_on_history = False
         """Whether it matters by which routes the branch has its withdrawals. It then lands only on this very head."""
         self.rests_on_gaps: set[str] = set()
@@ -226,12 +229,23 @@ class Draft:
             self.gain(column, type, count)
         self.counts.added += count * (len(keys) if producer else 1)
 
+    def lose_whole(self, producer: str, keys: Iterable[str], count: int) -> None:
+        """Count the removal of these keys from so many rows, which show before and after."""
+        self.changed.add(producer)
+        self.supersede(producer)
+        for key in keys:
+            self.counts.removed += count
+            self.lost[key_column(producer, key)] += count
+            self.take_type(key_column(producer, key), None)
+
     def narrow(self, column: str, type: pa.DataType | None) -> None:
         """Set a type that holds all that the column has after this draft, and so rest on no more arriving."""
         self.narrowed[column] = type
         self.supersede(_producer_of(column))
-        self.rests_on_all_values = True
-        self.rests_on_all_rows |= not is_key_column(column)
+        if is_key_column(column):
+            self.rests_on_values_of.add(_producer_of(column))
+        else:
+            self.rests_on_all_rows = True
 
     def excuse_restores(self) -> None:
         """Those made so far take no right to replace. A merge of them does, so it cannot reuse this plan."""
@@ -317,9 +331,10 @@ class Draft:
 
     def premises(self) -> Premises:
         manifest = self.target.manifest
-        attaches = manifest.attaches if self.moves or self.rests_on_all_values else None
+        attaches = manifest.attaches if self.moves or self.rests_on_all_rows else None
         rows = manifest.rows if self.rests_on_all_rows else None
-        counts = {column: self.target.count(column) for column in self.rests_on_gaps}
+        counted = *self.rests_on_gaps, *map(attaches_of, self.rests_on_values_of)
+        counts = {name: self.target.count(name) for name in counted}
         return Premises(self._states, manifest.removals, list(self._absent), attaches, rows, counts)
 
     async def so_far(self) -> Version:
@@ -341,9 +356,10 @@ class Draft:
             raise await self.conflicts.refusal(self.engine, action)
         await self._check_counts(change, action)
         await self._check_types(change, action)
-        change.changes_values = self.changes_values or any(
-            not edit.segment.claims_ids for edit in self._edits
-        )
+        edited = (edit.segment for edit in self._edits)
+        attached = self.attached | {each.producer or "" for each in edited if not each.claims_ids}
+        change.changes_values = bool(attached)
+        change.counts |= dict.fromkeys(map(attaches_of, sorted(attached)), 1)
         change.shadows = list(self._shadows)
         change.supersedes, change.notes = bool(self.superseded), self.notes or None
         retyped = {

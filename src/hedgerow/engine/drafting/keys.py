@@ -17,7 +17,7 @@ from hedgerow import values
 from hedgerow.api.column_names import MEASURES, key_column
 from hedgerow.engine.cells import dating, namesakes, old_twins, reruns, value_revisions
 from hedgerow.engine.cells.earlier_values import Cells, Side
-from hedgerow.engine.cells.value_revisions import LINK, WHOLE, Revisions
+from hedgerow.engine.cells.value_revisions import WHOLE, Revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import copied_removals, overruling, patches, suppressed
 from hedgerow.engine.drafting.cell_sets import ValueCells
@@ -30,7 +30,7 @@ from hedgerow.engine.rules.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.derivations import BASIS, OWN
-from hedgerow.format.segment import CELL
+from hedgerow.format.segment import CELL, LINK
 from hedgerow.format.states import SEEN
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload

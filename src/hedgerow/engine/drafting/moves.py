@@ -8,7 +8,6 @@ import pyarrow as pa
 from hedgerow.api.access import NO_PRODUCER
 from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import lookup, value_revisions
-from hedgerow.engine.cells.value_revisions import LINK
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import extensions, keys, patches
 from hedgerow.engine.drafting.draft import Draft
@@ -17,7 +16,7 @@ from hedgerow.engine.drafting.patches import Patch
 from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, Mask
 from hedgerow.format.derivations import BASIS
-from hedgerow.format.segment import MAX_ROWS
+from hedgerow.format.segment import LINK, MAX_ROWS
 
 
 async def carry(draft: Draft) -> None:

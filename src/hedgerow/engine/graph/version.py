@@ -155,7 +155,8 @@ class Version:
 
     async def held(self, number: int, size: int) -> Mask:
         """Whether each position of a segment is held."""
-        return masks.holds(await self.cuts(number, size), np.arange(size))
+        cuts = await self.cuts(number, size)
+        return np.repeat(np.arange(len(cuts) + 1) & 1 != 0, np.diff(cuts, prepend=0, append=size))
 
     async def leaves_apart(self, other: "Version") -> list[int]:
         """In order, the leaves that it may not share with the other version."""
@@ -287,7 +288,7 @@ class Version:
         The new nodes go to `out`, for the pack that holds the commit, which is at this depth.
         """
         tail, old, whole = self.manifest, self.base, self.shared
-        root, _ = await tree.rewrite(self.nodes, old.root, tail.states, tail.masks, out)
+        root, _ = await tree.rewrite(self.nodes, old.root, tail.states, tail.masks, out, self.drafted)
         trees = await (notes or self.notes).flushed(depth, out)
         types, counts = old.types | tail.types, old.counts | tail.counts
         base = Base(root, types, counts, {}, old.shared, old.copied + _entries(old), trees)

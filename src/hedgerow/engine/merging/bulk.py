@@ -104,7 +104,7 @@ class Bulk:
             is_plain[part] &= await self._are_first(numbers[part].tolist())
         if is_plain.any():
             draft.ground = await graft(draft.ground, self._source, numbers[is_plain])
-            draft.changes_values = True
+            draft.attached.update(self._producers(self._kinds[at[is_plain]]))
             await self._count(numbers[is_plain], self._kinds[at[is_plain]], self._sizes[at[is_plain]])
         return self._offered.take(at[~is_plain])
 
@@ -121,6 +121,9 @@ class Bulk:
     def _are(self, kinds: I64, test: Callable[[Kind], bool]) -> Mask:
         passes = [test(self._engine.segments.kind(kind)) for kind in range(kinds.max(initial=-1) + 1)]
         return np.array(passes, bool)[kinds]
+
+    def _producers(self, kinds: I64) -> list[str]:
+        return sorted({self._engine.segments.kind(kind).producer or "" for kind in distinct(kinds)})
 
     async def _count(self, numbers: I64, kinds: I64, counts: I64) -> None:
         totals = np.zeros(kinds.max(initial=0) + 1, np.int64)
@@ -194,7 +197,7 @@ class Bulk:
             found.append(await _held_beyond(self._source, after, number, segment) + (number << POSITION_BITS))
             await asyncio.sleep(0)
         moved, is_in_place = distinct(np.concatenate(found)), np.ones(len(numbers), bool)
-        for producer in sorted({self._engine.segments.kind(kind).producer or "" for kind in distinct(kinds)}):
+        for producer in self._producers(kinds):
             for start in range(0, len(moved), MAX_ROWS):
                 met = lookup.met(
                     await self._probe(claim_addresses(producer, moved[start : start + MAX_ROWS]))

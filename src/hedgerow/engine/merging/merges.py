@@ -47,6 +47,7 @@ from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.claims import (
     I64,
+    NO_SEGMENTS,
     POSITION_BITS,
     U64,
     Claims,
@@ -59,12 +60,11 @@ from hedgerow.format.claims import (
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
-from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS, is_unrivalled
 from hedgerow.util.tasks import Cache, map_eagerly
 
 _SEGMENTS_AT_ONCE = 4
 _REMEMBERED_ROWS = 1 << 20
-_NO_RIVALS = np.zeros(0, np.int64)
 
 
 class _Part(NamedTuple):
@@ -313,7 +313,7 @@ class _Planner:
             draft.see(number)
 
     async def _hold_whole(self, draft: Draft, number: int, segment: Segment) -> None:
-        await draft.hold(number, segment, None, _NO_RIVALS)
+        await draft.hold(number, segment, None, NO_SEGMENTS)
         await self._count_whole(draft, number, segment, segment.size)
 
     async def _count_whole(self, draft: Draft, number: int, segment: Segment, count: int) -> None:
@@ -361,10 +361,30 @@ class _Planner:
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
         sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
         is_plain = (anchors == theirs) & sight.before & sight.after & is_shown
+        if is_plain.all() and len(erased := await self._erased_by(number, segment)):
+            rivals = await staging.rivals(engine, number, segment, lookup.met(await self._probe(claims)))
+            await draft.hold(number, segment, None, rivals, erased << POSITION_BITS)
+            return draft.lose_whole(segment.producer, segment.keys, segment.size)
         is_plain &= await self._may_go_unread(segment)
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         await self._compare_values(draft, number, segment, _Placed(claims, theirs, anchors, sight, is_plain))
+
+    async def _erased_by(self, number: int, segment: Segment) -> I64:
+        """The segments whose first revisions a removal takes, if it stands in the source and they in the target.
+
+        The source then knows all of the target's cells, so its own are the union.
+        """
+        ours, theirs = self._states[number]
+        if not segment.is_removal or ours & (MASKED | SHADOWS) or theirs & LIVE or self._draft.moves.carried:
+            return NO_SEGMENTS
+        firsts = await value_revisions.firsts_followed(self._engine.segments, segment)
+        are_known = await self._source.states(firsts) & SEEN != 0
+        return (
+            firsts
+            if (are_known & is_unrivalled(await self._draft.target.states(firsts))).all()
+            else NO_SEGMENTS
+        )
 
     async def _compare_values(self, draft: Draft, number: int, segment: Segment, placed: _Placed) -> None:
         engine, source, after = self._engine, self._source, self._after

@@ -4,13 +4,12 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.cells import lookup, staleness, value_revisions
-from hedgerow.engine.cells.value_revisions import LINK
 from hedgerow.engine.drafting import patches
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.patches import Patch
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.derivations import BASIS
-from hedgerow.format.segment import CELL
+from hedgerow.format.segment import CELL, LINK
 
 
 async def take_fresh(draft: Draft, policy: Policy) -> None:

@@ -11,7 +11,6 @@ import numpy as np
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, value_revisions
-from hedgerow.engine.cells.value_revisions import LINK
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import descent
@@ -23,7 +22,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, distinct
 from hedgerow.format.notes import REVERTS
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
-from hedgerow.format.segment import AGAIN_PRODUCER, CELL, Segment
+from hedgerow.format.segment import AGAIN_PRODUCER, CELL, LINK, Segment
 from hedgerow.format.states import CONTESTED, LIVE, ROWS, SEEN
 from hedgerow.util.tasks import map_eagerly, offload
 

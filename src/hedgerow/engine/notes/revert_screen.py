@@ -16,7 +16,7 @@ Each answer may be a needless yes, which only costs time.
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import aclosing
 from functools import partial
-from itertools import compress
+from itertools import chain, compress
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -37,7 +37,8 @@ from hedgerow.format.notes import REACH, REVERTS, SCREENED_SINCE, WITNESSES
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import AGAIN_PRODUCER, Segment, addresses_of
-from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN, is_unrivalled
+from hedgerow.util.tasks import map_limited
 
 _SEGMENTS_A_REVERT, _CELLS_A_REVERT = 4, 2000
 """Looking up this many of a source's segments, or of its cells, takes about as long as looking at one revert."""
@@ -98,7 +99,9 @@ async def _reaches(engine: Engine, head: Pointer, revert: _Arrival, witnesses: l
     """For each way in which the revert can concern a fork of this head's first parents, the least depth."""
     merge = revert.undone[0].merge
     is_own = len(revert.undone) == 1 and await descent.follows(engine, await engine.commits.get(head), merge)
-    removed = await _revised_by(engine, revert.written, revert.after)
+    latest = revert.undone[0].after if is_own else await engine.commits.version(head)
+    firsts, written = await _sole_revisions(engine, revert.written, latest)
+    removed = await _revised_by(engine, written, revert.after)
     asked = [(removed, questions.times_of_content, revert.before)]
     # A merge can have undone only what its first parent did not know, which here knew all that earlier ones did.
     for each in () if is_own else revert.undone:
@@ -106,7 +109,7 @@ async def _reaches(engine: Engine, head: Pointer, revert: _Arrival, witnesses: l
         asked.append((overlaid, questions.times_of_new_puts, each.before))
 
     async def work_had(version: Version) -> list[int]:
-        found = await _had(witnesses, version)
+        found = await _had([*witnesses, *firsts], version)
         for groups, question, other in asked:
             for cells, at in groups:
                 at = at[await cells.revisions(version, at) != 0]
@@ -119,6 +122,26 @@ async def _reaches(engine: Engine, head: Pointer, revert: _Arrival, witnesses: l
         if await _may_have_withdrawn(engine, each, removed):
             found.append(await _least_depth(engine, head, partial(_had, each.revisions.tolist())))
     return [depth for depth in found if depth is not None]
+
+
+async def _sole_revisions(
+    engine: Engine, written: dict[int, Segment], version: Version
+) -> tuple[list[int], dict[int, Segment]]:
+    """Segments with the only revisions that a version's first parents ever had for the cells of some `written` ones.
+
+    It also returns the other written ones, whose cells must be looked up.
+    """
+
+    async def followed(segment: Segment) -> list[int]:
+        if segment.claims_ids or not segment.is_removal:
+            return []
+        numbers = await value_revisions.firsts_followed(engine.segments, segment)
+        return numbers.tolist() if is_unrivalled(await version.states(numbers)).all() else []
+
+    found = dict(zip(written, await map_limited(followed, written.values()), strict=True))
+    return list(chain(*found.values())), {
+        number: each for number, each in written.items() if not found[number]
+    }
 
 
 async def _revised_by(engine: Engine, segments: dict[int, Segment], version: Version) -> list[_Group]:

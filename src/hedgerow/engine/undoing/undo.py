@@ -1,7 +1,9 @@
 """Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
 
+import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
 from itertools import combinations, starmap
+from operator import itemgetter
 
 import numpy as np
 import pyarrow as pa
@@ -33,16 +35,18 @@ from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing, rows_at
 from hedgerow.engine.rules.rulings import are_equal
-from hedgerow.engine.undoing import whole_commits
+from hedgerow.engine.undoing import erasing, whole_commits
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claim_ids, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, among, claim_ids, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
+from hedgerow.format.states import LIVE, MASKED, ROWS
 from hedgerow.util.tasks import map_limited
 
 _SEGMENTS_AT_ONCE = 4
+_ALL = np.broadcast_to(True, 1 << POSITION_BITS)
 
 
 async def remove(
@@ -99,7 +103,7 @@ async def detach(
 
     With `payloads`, an id loses only those of the payload that has this name. A copy detaches absent ones again.
     """
-    draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    draft = await Draft.begin(attempt, branch)
     draft.is_copied = is_copied
     if not (known := draft.target.keys_by_producer().get(producer)):
         raise NotFound(f"no sample has a key of the producer {producer!r}")
@@ -108,32 +112,67 @@ async def detach(
     wanted = known if names is None else sorted(set(names))
     if intake:
         addresses = await _anchors_of(draft, intake, payloads)
+        are_whole = await _detach_from(draft, producer, wanted, addresses, is_copied and bool(payloads))
+        # Where many ids are named, their revisions speak for those that had every key.
+        named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
+        if names is None or not are_whole.all():
+            draft.rests_on_values_of.add(producer)
     else:
-        addresses = await _anchors_with(draft, producer, wanted)
-    draft.rests_on_all_values = not intake or names is None
-    are_whole, is_repeated = np.zeros(len(addresses), bool), is_copied and bool(payloads)
-
-    async def detach_from(start: int) -> None:
-        where = addresses[start : start + MAX_ROWS]
-        ours = await lookup.find_values(
-            engine, draft.target, producer, wanted, where, with_removals=is_repeated
-        )
-        offered = {key: stored != 0 for key, stored in ours.items()}
-        nothing = dict.fromkeys(wanted, Revisions.first(pa.nulls(len(where)), present=False))
-        are_whole[start : start + MAX_ROWS] = whole = np.logical_and.reduce(list(offered.values()))
-        draft.rests_on_all_values |= not whole.all()
-        sight = moves.sight(draft, where, await draft.target.holds(where), np.zeros(len(where), bool))
-        offer = keys.Offer(producer, where, nothing, offered, sight, renews=offered if is_repeated else None)
-        await keys.join(draft, offer, ours, "undo")
-
-    await map_limited(detach_from, range(0, len(addresses) if wanted else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
-    for column in () if intake else (key_column(producer, key) for key in wanted):
-        if draft.target.type(column) is not None and not draft.target.count(column):  # It was only declared.
-            draft.narrow(column, None)
-    # Where many ids are named, their revisions speak for those that had every key.
-    named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
-    detach_notes.note_detach(draft, Detached.of(producer, names, named if intake else None))
+        named = None
+        await _detach_all(draft, producer, wanted)
+    detach_notes.note_detach(draft, Detached.of(producer, names, named))
     return await draft.land(f"the detach from {branch!r}")
+
+
+async def _detach_from(
+    draft: Draft, producer: str, names: list[str], anchors: I64, is_repeated: bool
+) -> Mask:
+    """Returns which had every key."""
+    are_whole = np.zeros(len(anchors), bool)
+
+    async def detach_part(start: int) -> None:
+        where = anchors[start : start + MAX_ROWS]
+        ours = await lookup.find_values(
+            draft.engine, draft.target, producer, names, where, with_removals=is_repeated
+        )
+        are_whole[start : start + MAX_ROWS] = np.logical_and.reduce(list(ours.values()))
+        await _detach_stored(draft, producer, where, ours, is_repeated)
+
+    await map_limited(detach_part, range(0, len(anchors) if names else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
+    return are_whole
+
+
+async def _detach_all(draft: Draft, producer: str, names: list[str]) -> None:
+    """Each cell is detached with the segment in which it stands."""
+    engine, target, reading = draft.engine, draft.target, asyncio.Semaphore(_SEGMENTS_AT_ONCE)
+
+    async def detach_standing(found: erasing.Values) -> None:
+        rows = distinct(found.rows)
+        rows = rows[await row_revisions.translate(engine, rows, target, target) != 0]
+        standing = await lookup.find_values(engine, target, producer, found.keys, rows)
+        own = np.sort(found.stored)
+        ours = keys.for_each(standing, lambda stored: stored * among(stored, own))
+        if len(at := np.flatnonzero(np.logical_or.reduce(list(ours.values())))):
+            async with reading:
+                await _detach_stored(draft, producer, rows[at], keys.for_each(ours, itemgetter(at)))
+
+    draft.rests_on_values_of.add(producer)
+    eraser = erasing.Eraser(draft, [target], detach_standing, keys=names)
+    await eraser.erase(await _segments_with(draft, producer, names))
+    for column in (key_column(producer, key) for key in names):
+        if target.type(column) is not None and not target.count(column):  # It was only declared.
+            draft.narrow(column, None)
+
+
+async def _detach_stored(
+    draft: Draft, producer: str, anchors: I64, ours: Mapping[str, I64], is_repeated: bool = False
+) -> None:
+    """Detach the revisions that are stored at `ours`, where that is not 0."""
+    offered = {key: stored != 0 for key, stored in ours.items()}
+    nothing = dict.fromkeys(ours, Revisions.first(pa.nulls(len(anchors)), present=False))
+    sight = moves.sight(draft, anchors, await draft.target.holds(anchors), np.zeros(len(anchors), bool))
+    offer = keys.Offer(producer, anchors, nothing, offered, sight, renews=offered if is_repeated else None)
+    await keys.join(draft, offer, ours, "undo")
 
 
 async def _anchors_of(draft: Draft, intake: Intake, payloads: Mapping[str, bytes | None] | None) -> I64:
@@ -156,33 +195,19 @@ async def _anchors_of(draft: Draft, intake: Intake, payloads: Mapping[str, bytes
     return np.sort(np.append(found.rows[found.revisions == 0], others))
 
 
-async def _anchors_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
-    """The anchors that a live segment gives one of these keys."""
-    segments, found = draft.engine.segments, [np.zeros(0, np.int64)]
-
-    async def claimed(segment: Segment) -> I64:
-        return claimed_addresses(producer, await segments.claims(segment))
-
-    async for numbers, _ in draft.target.live():
-        kinds = await segments.kinds.get(numbers)
+async def _segments_with(draft: Draft, producer: str, names: Sequence[str]) -> dict[int, Segment]:
+    """The live ones that have values for any of these keys."""
+    segments, found = draft.engine.segments, dict[int, Segment]()
+    async for live, states in draft.target.live():
+        kinds = await segments.kinds.get(numbers := live[states & ROWS == 0])
         described = {number: segments.kind(number) for number in distinct(kinds).tolist()}
         wanted = [
             n
             for n, kind in described.items()
-            if kind.producer == producer and not kind.keys.isdisjoint(names)
+            if kind.producer == producer and not (kind.is_removal or kind.keys.isdisjoint(names))
         ]
-        found += await map_limited(
-            claimed, (await segments.entries(numbers[np.isin(kinds, wanted)].tolist())).values()
-        )
-    addresses = distinct(np.concatenate(found))
-    is_anchor = await draft.target.holds(addresses)
-    others = np.flatnonzero(~is_anchor)
-    for start in range(0, len(others), MAX_ROWS):
-        at = others[start : start + MAX_ROWS]
-        is_anchor[at] = (
-            await row_revisions.translate(draft.engine, addresses[at], draft.target, draft.target) != 0
-        )
-    return addresses[is_anchor]
+        found |= await segments.entries(numbers[np.isin(kinds, wanted)].tolist())
+    return found
 
 
 async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
@@ -233,8 +258,7 @@ class _Revert:
         # The commit need not be in this branch's history, so nothing else may keep the rows that return.
         returned = offered[await now.holds(offered)]
         draft.written |= await self._engine.segments.entries(distinct(returned >> POSITION_BITS).tolist())
-        of_values = [each for each in came if not each[1].claims_ids]
-        await map_limited(lambda each: self._revert_values(now, *each), of_values, _SEGMENTS_AT_ONCE)
+        await self._revert_keys(now, {number: each for number, each, _ in came if not each.claims_ids})
         await moves.count(draft)
         extensions.of_revert(draft, before)
         if not (draft.conflicts.total or draft.clashes):
@@ -267,9 +291,15 @@ class _Revert:
 
     async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
         """The segments with positions that only `ours` holds."""
-        entries = await self._engine.segments.entries((await ours.beyond(theirs)).live().tolist())
+        difference = await ours.beyond(theirs)
+        whole = {*difference.numbers[(difference.ours & MASKED | difference.theirs & LIVE) == 0].tolist()}
+        entries = await self._engine.segments.entries(difference.live().tolist())
         return [
-            (n, s, await ours.held(n, s.size) & ~await theirs.held(n, s.size))
+            (
+                n,
+                s,
+                _ALL[: s.size] if n in whole else await ours.held(n, s.size) & ~await theirs.held(n, s.size),
+            )
             for n, s in sorted(entries.items())
         ]
 
@@ -318,21 +348,31 @@ class _Revert:
         clash = Clash(None, None, rows[listed], nothing, nothing, ours[listed], theirs[listed], cause)
         self._draft.conflicts.add(len(rows), clash)
 
-    async def _revert_values(self, now: Version, number: int, segment: Segment, gained: Mask) -> None:
-        draft, engine, producer = self._draft, self._engine, segment.producer
-        assert producer
-        changed = claimed_addresses(producer, await engine.segments.claims(segment))[gained]
+    async def _revert_keys(self, now: Version, came: dict[int, Segment]) -> None:
+        reading = asyncio.Semaphore(_SEGMENTS_AT_ONCE)
+
+        async def revert_gained(found: erasing.Values) -> None:
+            is_gained = await self._after.holds(found.stored) & ~await self._before.holds(found.stored)
+            if is_gained.any():
+                async with reading:
+                    await self._revert_values(now, found.take(is_gained))
+
+        standing_in = self._after, self._draft.target, now
+        await erasing.Eraser(self._draft, standing_in, revert_gained, new_since=self._before).erase(came)
+
+    async def _revert_values(self, now: Version, gained: erasing.Values) -> None:
+        draft, engine, (producer, names, are_removals, changed, stored) = self._draft, self._engine, gained
         earlier, anchors = [
             await row_revisions.translate(engine, changed, self._after, v) for v in (self._before, now)
         ]
         at = np.flatnonzero(anchors)
-        stored, anchors = addresses_of(number, segment)[gained][at], anchors[at]
+        stored, anchors = stored[at], anchors[at]
         sight = moves.sight(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
         before, after, ours = [
-            await lookup.find_values(engine, version, producer, segment.keys, where, with_removals=True)
+            await lookup.find_values(engine, version, producer, names, where, with_removals=True)
             for version, where in ((self._before, earlier[at]), (self._after, changed[at]), (now, anchors))
         ]
-        for key in segment.keys:
+        for key in names:
             sides = [
                 namesakes.Stored(side[key], await value_revisions.names_at(engine.segments, key, side[key]))
                 for side in (before, after, ours)
@@ -342,7 +382,7 @@ class _Revert:
             undone, refused = (mask & (after[key] == stored) & ~stay for mask in _sort_out(*same))
             cells = ValueCells(engine, producer, key, self._after, changed[at])
             again = await self._changed_back(
-                cells, np.flatnonzero(undone & same[2] & (ours[key] != stored)), segment
+                cells, np.flatnonzero(undone & same[2] & (ours[key] != stored)), are_removals
             )
             undone[again], refused[again] = False, True
             await self._refuse(producer, key, anchors, ours[key], before[key], refused)
@@ -362,9 +402,9 @@ class _Revert:
                 )
                 await keys.join(draft, offer, {key: ours[key][own]}, "undo")
 
-    async def _changed_back(self, cells: ValueCells, at: I64, segment: Segment) -> I64:
+    async def _changed_back(self, cells: ValueCells, at: I64, are_removals: bool) -> I64:
         """Of values that are as the commit left them, those that later commits have changed and made so again."""
-        if segment.is_removal:
+        if are_removals:
             return await tracing.removed_again(cells, self._draft.target, self._after, at)
         return await tracing.rewritten(self._draft.attempt, cells, self._draft.target, self._after, at)
 

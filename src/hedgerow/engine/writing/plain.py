@@ -18,7 +18,7 @@ from hedgerow.engine.landing import batch
 from hedgerow.engine.landing.notices import RESERVED
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.format import records
-from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.change import Change, Counts, Plan, Premises, attaches_of
 from hedgerow.format.claims import Claims
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.payloads import APART
@@ -50,6 +50,8 @@ class FirstWrite(NamedTuple):
         counts = dict.fromkeys(self.columns, segment.size)
         cells_a_row = len(counts) if segment.producer else 1
         counts.pop("id", None)
+        if segment.producer:
+            counts[attaches_of(segment.producer)] = 1
         change = Change({number: SEEN | holding(segment, segment.size)}, counts, bool(segment.producer))
         # The head is older than the segment's number, and so has no state for it.
         premises, added = Premises({number: 0}, self.target.manifest.removals), segment.size * cells_a_row
