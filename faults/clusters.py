@@ -43,6 +43,8 @@ class Cluster(ABC):
         self.zones = zones or (5 if size == 5 else 3)
         self.declared = {node: 1 + (node - 1) % self.zones for node in self.nodes if self.zones < size}
         """Each node's zone, if some share one."""
+        self.environments: dict[int, dict[str, str]] = {}
+        """For the nodes that are to run another release."""
         self.damaged: dict[str, set[int]] = {}
         """By object, the zones in which a fault has hit its bytes. `status` may not know before a `check`."""
 
@@ -126,8 +128,8 @@ class Cluster(ABC):
         return self.leader() == node
 
 
-def _hedgerow(*words: object) -> None:
-    done = subprocess.run([*HEDGEROW, *map(str, words)], capture_output=True, text=True)
+def _hedgerow(*words: object, env: dict[str, str] | None = None) -> None:
+    done = subprocess.run([*HEDGEROW, *map(str, words)], env=env or None, capture_output=True, text=True)
     if done.returncode:
         raise Stalled(f"hedgerow {words} failed: {done.stderr}")
 
@@ -150,7 +152,7 @@ class LoopbackCluster(Cluster):
         return str(self._described()["nodes"][node - 1]["name"])
 
     def start(self, node: int) -> None:
-        _hedgerow("cluster", "start", self.folder, self.name(node))
+        _hedgerow("cluster", "start", self.folder, self.name(node), env=self.environments.get(node))
 
     def group(self, node: int) -> int:
         return int(self._described()["nodes"][node - 1]["pid"])
@@ -209,6 +211,7 @@ class IsolatedCluster(Cluster):
     def start(self, node: int) -> None:
         command = [*HEDGEROW, "node", str(self.folder / f"node{node}" / "cluster.toml"), self.name(node)]
         env = os.environ | (self._clocks[node].environment if node in self._clocks else {})
+        env |= self.environments.get(node, {})
         with open(self.folder / f"node{node}.log", "ab") as log:
             process = subprocess.Popen(
                 [*self.network.prefix(node), *command],

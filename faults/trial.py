@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 import hedgerow
-from faults import pace, provenance, upheavals
+from faults import pace, provenance, upgrades, upheavals
 from faults.census import Census
 from faults.clusters import Cluster, IsolatedCluster, Stalled
 from faults.holds import logged_holds
@@ -54,7 +54,7 @@ class Summary(msgspec.Struct):
             for kind, gaps in self.gaps.items()
             if kind not in (SEVERAL, MAJORITY, *PAIRS)
             and not kind.startswith("restart")
-            and max(gaps) > GAP_LIMIT_S + pace.RECOVERY_S * (kind == pace.AMID)
+            and max(gaps) > _gap_limit(kind)
         ] + ["merge p99"] * (max(self.merge_p99s, default=0) > pace.P99_LIMIT_S)
 
     def __str__(self) -> str:
@@ -72,6 +72,14 @@ class Summary(msgspec.Struct):
         lines.append(f"{len(self.failures)} failures; too slow: {self.slow()}")
         lines += [f"{len(self.holds)} holds of the journal's loop", *(f"  {hold}" for hold in self.holds)]
         return "\n".join(lines + self.censuses)
+
+
+def _gap_limit(kind: str) -> float:
+    return (
+        upgrades.GAP_LIMIT_S
+        if kind in upgrades.KINDS
+        else GAP_LIMIT_S + pace.RECOVERY_S * (kind == pace.AMID)
+    )
 
 
 def _longest_gaps(episodes: list[Episode], gaps: list[tuple[float, float]]) -> list[float]:
@@ -177,6 +185,8 @@ def run(
         nemesis = (
             upheavals.Upheavals(cluster, loads, only)
             if with_upheavals and isinstance(cluster, IsolatedCluster)
+            else upgrades.Upgrades(cluster, loads.plan)
+            if upgrades.FORWARD in only
             else Nemesis(cluster, loads.plan, loads.merges_go_on, only)
         )
         time.sleep(WARM_UP_S)

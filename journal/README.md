@@ -254,6 +254,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
 | [a-writes-bytes](a-writes-bytes.md) | A write keeps its pages, fronts are filled further, and Python's collector rests. | Stands |
 | [rounds](rounds.md) | Under load the leader commits on a beat, and each front sends one round of calls for it. | Stands |
+| [cluster-version](cluster-version.md) | The map has a version, nodes refuse unknown fields, and upgrades go one node at a time. | Stands |
 
 ## Replaced
 
