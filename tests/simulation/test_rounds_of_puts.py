@@ -9,9 +9,9 @@ from statistics import median
 import pytest
 from replica_storm import Storm
 from replica_world import SMALL_PIECES, simulate
-from test_coded_objects import FIVE, NINE, without_repair
+from test_coded_objects import FIFTEEN, FIVE, NINE, without_repair
 
-from hedgerow.cluster.replicas import rounds, writing
+from hedgerow.cluster.replicas import rounds, tries, writing
 from hedgerow.cluster.replicas.messages import PUT, SKIM
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
@@ -120,6 +120,24 @@ def test_the_puts_of_a_slow_round_are_confirmed_together():
         assert 0 < max(calls.values()) <= 10
 
     without_repair(0, FIVE, story)
+
+
+@pytest.mark.parametrize("paused", [1, 2, 7])
+@pytest.mark.parametrize("has_haste", [True, False])
+def test_no_put_beside_paused_holders_takes_a_second(paused, has_haste):
+    async def story(world):
+        await world.start()
+        world.patch(pace, "quick", 1000)
+        world.patch(tries, "HASTY_BURST_BYTES", tries.HASTY_BURST_BYTES * has_haste)
+        puts = asyncio.gather(*(put(world, number / 50) for number in range(150)))
+        await asyncio.sleep(0.5)
+        for machine in list(world.machines.values())[-paused:]:
+            machine.paused_until = world.loop.now + 100
+        assert max(await puts) < 1
+        for name, data in world.published.items():
+            assert await world.machines["b"].objects.get(name) == data
+
+    without_repair(0, FIFTEEN, story)
 
 
 class StormOfRounds(Storm):

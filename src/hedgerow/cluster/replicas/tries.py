@@ -172,8 +172,27 @@ class Try:
             self._wait(MOST_PATIENCE_SECONDS - seconds, is_hasty=False)
         else:
             self._slow.update(self._running.values())
-            self._wait_for_any(len(self.holders), max(seconds, MOST_PATIENCE_SECONDS))
+            self._wait_for_spares(max(seconds, MOST_PATIENCE_SECONDS))
         self._top_up()
+
+    def _wait_for_spares(self, seconds: float) -> None:
+        """They get the usual patience. If they do not end the put, and the slow are still silent, k gives way."""
+        slow = set(self._running)
+
+        def decide() -> None:
+            if not (self.ended.done() or (slow <= self._running.keys() and self._lower_k())):
+                self._wait_for_any(len(self.holders), seconds)
+
+        if self._k == 1:
+            return self._wait_for_any(len(self.holders), seconds)
+        self._timer = asyncio.get_running_loop().call_later(self._patience(self._round.parcel_bytes), decide)
+
+    def _lower_k(self) -> bool:
+        """End this try, for one without those that have yet to answer, if enough have answered for that."""
+        if are_enough := len(self.holders) > self._placement.layout.f:
+            self._away.update(self._running.values())
+            self.ended.set_exception(TooFew(f"too few zones took object {self._name} in time"))
+        return are_enough
 
     def _wait_for_any(self, count: int, seconds: float) -> None:
         """If nobody else answers for so long, start again without them, if enough have answered for a lower k.
@@ -182,11 +201,7 @@ class Try:
         """
 
         def decide() -> None:
-            if self.ended.done():
-                return
-            if len(self.holders) == count > self._placement.layout.f:
-                self._away.update(self._running.values())
-                self.ended.set_exception(TooFew(f"too few zones took object {self._name} in time"))
+            if self.ended.done() or (len(self.holders) == count and self._lower_k()):
                 return
             self._wait_for_any(len(self.holders), seconds)
             if len(self.holders) == count:
