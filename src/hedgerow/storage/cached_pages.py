@@ -9,8 +9,13 @@ import fcntl
 import mmap
 import os
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 _PIECE_BYTES = 1 << 20
+_SPARE_BYTES = 3 << 20
+
+_spare: dict[int, memoryview] = {}
+"""A buffer to use again, by the id of its process: a forked child would share its pages."""
 
 
 def forget(descriptor: int) -> None:
@@ -50,15 +55,26 @@ def _read_directly(descriptor: int, start: int, count: int) -> bytes:
     flags, done = fcntl.fcntl(descriptor, fcntl.F_GETFL), 0
     try:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
-        pages = memoryview(mmap.mmap(-1, count + -count % mmap.PAGESIZE))
-        while done < count and not done % mmap.PAGESIZE:
-            if not (more := os.preadv(descriptor, [pages[done:]], start + done)):
-                break
-            done += more
-        return bytes(pages[: min(done, count)])
+        with _aligned(count + -count % mmap.PAGESIZE) as pages:
+            while done < count and not done % mmap.PAGESIZE:
+                if not (more := os.preadv(descriptor, [pages[done:]], start + done)):
+                    break
+                done += more
+            return bytes(pages[: min(done, count)])
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
     finally:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
     return os.pread(descriptor, count, start)  # The file system has no such reads.
+
+
+@contextmanager
+def _aligned(size_bytes: int) -> Iterator[memoryview]:
+    """Fresh pages would cost several times as much as the read."""
+    if size_bytes > _SPARE_BYTES:
+        yield memoryview(mmap.mmap(-1, size_bytes))
+        return
+    pages = _spare.pop(os.getpid(), None) or memoryview(mmap.mmap(-1, _SPARE_BYTES))
+    yield pages[:size_bytes]
+    _spare[os.getpid()] = pages

@@ -81,23 +81,33 @@ class HeldObjects(LoggedObjects):
         return await self._in_thread("read", work)
 
     async def logged_on_disk(self, keys: Sequence[str]) -> dict[str, int]:
-        """`size_on_disk` for many of one epoch at less cost, but only of some that are intact records."""
+        """`size_on_disk` for many of one epoch, but only of some that are intact records. Neighbours share a read."""
 
         def work(listing: Listing) -> dict[str, int]:
-            found, sizes = listing.find_many(set(map(hash_of, keys))), {}
+            by_hash, sizes = {hash_of(key): key for key in set(keys) - self._with_files(keys)}, {}
+            found = listing.find_many(by_hash) if by_hash else {}
             listing.log.skips_the_cache, until = True, time.monotonic() + _STEP_SECONDS
             try:
-                for key in keys:
+                for record in listing.log.intact(chain(*found.values())):
+                    sizes[by_hash[record.digest]] = record.length
                     if time.monotonic() > until:
                         break
-                    for record in () if self.has_file(key) else found.get(hash_of(key), ()):
-                        if listing.log.is_intact(record):
-                            sizes[key] = record.length
             finally:
                 listing.log.skips_the_cache = False
             return sizes
 
         return await self._in_thread("read", lambda: self._with_log(epoch_of(keys[0]), work) or {})
+
+    async def in_log_order(self, keys: Sequence[str]) -> list[int]:
+        """The indexes of these keys of one epoch, as their records lie. Those with no record come first."""
+
+        def work(listing: Listing) -> list[int]:
+            found = listing.find_many(set(hashes := list(map(hash_of, keys))))
+            offsets = [found[it][0].offset if it in found else -1 for it in hashes]
+            return sorted(range(len(keys)), key=offsets.__getitem__)
+
+        ordered = await self._in_thread("read", partial(self._with_log, epoch_of(keys[0]), work))
+        return ordered or list(range(len(keys)))
 
     def _verify(self, epoch: int, keys: list[str], looked: Looked) -> None:
         def intact(listing: Listing) -> set[bytes]:

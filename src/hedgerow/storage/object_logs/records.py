@@ -143,7 +143,7 @@ class LogFile:
         if not self.waits:
             return read_without_waiting(descriptor, offset, length)
         parts, end = [], offset + length
-        while offset < end and (part := self._read_start(descriptor, offset, end - offset)):
+        while offset < end and (part := self._read_some(descriptor, offset, end - offset)):
             parts.append(part)
             offset += len(part)
         return b"".join(parts)
@@ -171,7 +171,7 @@ class LogFile:
         for start, end, run in _runs(records, _SEARCH_BYTES, LARGEST_BYTES):
             data = memoryview(b"")
             with suppress(OSError):  # A bad sector spoils only the record that has it.
-                data = memoryview(os.pread(self.descriptor, end - start, start))
+                data = memoryview(self._pread(self.descriptor, end - start, start))
             for it in run:
                 if it.end - start > len(data):
                     found = self.read_object(it)
@@ -234,12 +234,15 @@ class LogFile:
             extent = start * _FOLIO_BYTES, (end - start) * _FOLIO_BYTES
             os.posix_fadvise(self.descriptor, *extent, os.POSIX_FADV_DONTNEED)
 
-    def _read_start(self, descriptor: int, offset: int, length: int) -> bytes:
+    def _pread(self, descriptor: int, length: int, offset: int) -> bytes:
+        return (pread_past if self.skips_the_cache else os.pread)(descriptor, length, offset)
+
+    def _read_some(self, descriptor: int, offset: int, length: int) -> bytes:
         """Linux stops short, with no error, before a block that it cannot read. Only that block is given as zeros."""
         in_block = min(length, _BLOCK_BYTES - offset % _BLOCK_BYTES)
         for tried in sorted({length, in_block}, reverse=True):
             try:
-                return (pread_past if self.skips_the_cache else os.pread)(descriptor, tried, offset)
+                return self._pread(descriptor, tried, offset)
             except OSError as error:
                 if error.errno != errno.EIO:
                     raise

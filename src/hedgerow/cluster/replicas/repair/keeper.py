@@ -271,10 +271,13 @@ class Keeper:
                 await self._scrub_epoch(epoch)
 
     async def _scrub_epoch(self, epoch: int) -> None:
-        entries = await self._catalog.call(Catalog.entries, epoch)
+        if not len(entries := await self._catalog.call(Catalog.entries, epoch)):
+            return
+        with suppress(Unavailable):
+            entries = entries[await self._disk.objects.in_log_order(unpack(entries))]
         costs = np.maximum(lengths_of(entries), SCRUB_LEAST_COST_BYTES)
         steps = (np.cumsum(costs) - costs) // SCRUB_STEP_BYTES
-        for step in np.split(entries, np.flatnonzero(np.diff(steps)) + 1) if len(entries) else ():
+        for step in np.split(entries, np.flatnonzero(np.diff(steps)) + 1):
             keys, sizes = unpack(step), dict[str, int]()
             with suppress(Unavailable):
                 sizes = await self._disk.objects.logged_on_disk(keys)
