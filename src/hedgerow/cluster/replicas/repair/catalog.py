@@ -28,6 +28,7 @@ from hedgerow.cluster.replicas.names import (
     epoch_at,
     epochs_of,
     joined,
+    lengths_of,
     names_of,
     pack,
     unpack,
@@ -37,7 +38,9 @@ from hedgerow.cluster.replicas.repair.drops import Drops
 from hedgerow.cluster.replicas.repair.duties import are_in_place, era_of
 from hedgerow.storage import own_files
 from hedgerow.storage.coding.keys import KEY, name_of
+from hedgerow.storage.object_logs.drop_behind import DropBehind
 from hedgerow.storage.object_logs.listing import LOG
+from hedgerow.storage.object_logs.records import LARGEST_BYTES
 from hedgerow.storage.objects import EPOCH, epoch_of
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import Cache
@@ -76,6 +79,7 @@ class Catalog:
         self._changes = disk.objects.changes
         self._layout, self._id = map.layout, id
         self._drops = Drops(disk.notes)
+        self._drop_behind = DropBehind(disk.objects.log_file)
         self._cache = Cache[Entries](CACHED_BYTES)
         self._patrol_before = self._measure_before = NO_EPOCH
         self._measure_at = 0.0
@@ -106,6 +110,7 @@ class Catalog:
         if old := noted[:-NOTES_LEFT]:
             self._take_notes(old)
         self._visit_watched()
+        self._drop_behind.drop()
         self._patrol()
         self._recount()
         self._weigh()
@@ -262,6 +267,8 @@ class Catalog:
             self._has_seen_deletions = True
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
+        lengths = lengths_of(new)
+        self._drop_behind.note(epoch, int(lengths[lengths <= LARGEST_BYTES].sum()))
 
     def _drop(self, keys: list[str]) -> None:
         """Their going is neither a loss nor a deletion."""
