@@ -139,13 +139,7 @@ class Listing:
 
     def _sift(self, digests: Collection[bytes]) -> list[Record]:
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
-        wanted = np.frombuffer(b"".join(digest[:8] for digest in digests), ">u8").astype(np.uint64)
-        starts = entries.view(">u8")[:: _ENTRY.size // 8].astype(np.uint64)
-        near = np.flatnonzero(
-            (wanted.min() <= starts) & (starts <= wanted.max())
-        )  # Most callers go in order.
-        likely = entries[near[np.isin(starts[near], wanted)]]
-        records = map(_record, likely.tolist())
+        records = map(_record, entries[_likely(entries, digests)].tolist())
         return [it for it in records if it.digest[:DIGEST_BYTES] in digests and it.end <= self.log.size]
 
     def search(self, digest: bytes) -> list[Record]:
@@ -204,7 +198,8 @@ class Listing:
         If it is cut short, the index may still list what is gone.
         """
         entries = np.frombuffer(self._entries(), _ENTRIES)
-        doomed = np.array([_record(entry).digest in digests for entry in entries.tolist()], np.bool_)
+        doomed, likely = np.zeros(len(entries), np.bool_), _likely(entries, digests)
+        doomed[likely] = [_record(entry).digest in digests for entry in entries[likely].tolist()]
         doomed &= (entries["offset"] & _OFFSET_MASK) < before
         if doomed.all():
             with self.log.at_rest() as at_rest:
@@ -314,6 +309,16 @@ class Listing:
         os.close(descriptor)
         if self._index is not None:
             os.close(self._index)
+
+
+def _likely(entries: NDArray[np.void], digests: Collection[bytes]) -> NDArray[np.intp]:
+    """The indexes of the entries whose hashes start as one of these does."""
+    if not digests:
+        return np.zeros(0, np.intp)
+    wanted = np.frombuffer(b"".join(digest[:8] for digest in digests), ">u8").astype(np.uint64)
+    starts = entries.view(">u8")[:: _ENTRY.size // 8].astype(np.uint64)
+    near = np.flatnonzero((wanted.min() <= starts) & (starts <= wanted.max()))  # Most callers go in order.
+    return near[np.isin(starts[near], wanted)]
 
 
 def _entry(record: Record) -> bytes:

@@ -8,6 +8,7 @@ import asyncio
 import os
 import sqlite3
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -57,6 +58,7 @@ MEASURE_SECONDS = 2
 """A file that is cut short leaves its folder's stamp as it was. So this often, some are weighed again."""
 NOTES_LEFT = 4
 """The newest epochs stay noted as changed, which spares their writers a sync."""
+INTAKE_SECONDS = 5
 FEEDS_KEPT = 64
 SETTLED_SECONDS = 2
 """A file's times are coarse: until they are this old, a second change could leave them as they were."""
@@ -80,6 +82,8 @@ class Catalog:
         self._layout, self._id = map.layout, id
         self._drops = Drops(disk.notes)
         self._drop_behind = DropBehind(disk.objects.log_file)
+        self._intake = deque[tuple[float, int]]()
+        """When new entries were listed, and their bytes."""
         self._cache = Cache[Entries](CACHED_BYTES)
         self._patrol_before = self._measure_before = NO_EPOCH
         self._measure_at = 0.0
@@ -111,6 +115,8 @@ class Catalog:
             self._take_notes(old)
         self._visit_watched()
         self._drop_behind.drop()
+        while self._intake and self._intake[0][0] < time.monotonic() - INTAKE_SECONDS:
+            self._intake.popleft()
         self._patrol()
         self._recount()
         self._weigh()
@@ -136,6 +142,10 @@ class Catalog:
                 raise sqlite3.DatabaseError(f"the catalog has lost names of epoch {epoch}")
             self._remember(epoch, names)
         return names
+
+    def intake(self) -> float:
+        """About how many bytes a second this disk was taking, up to the last scan."""
+        return sum(size_bytes for _, size_bytes in self._intake) / INTAKE_SECONDS
 
     def epoch_before(self, epoch: int) -> int:
         """0 if there is none."""
@@ -267,8 +277,9 @@ class Catalog:
             self._has_seen_deletions = True
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
-        lengths = lengths_of(new)
-        self._drop_behind.note(epoch, int(lengths[lengths <= LARGEST_BYTES].sum()))
+        if len(lengths := lengths_of(new)):
+            self._intake.append((time.monotonic(), int(lengths.sum())))
+            self._drop_behind.note(epoch, int(lengths[lengths <= LARGEST_BYTES].sum()))
 
     def _drop(self, keys: list[str]) -> None:
         """Their going is neither a loss nor a deletion."""

@@ -115,7 +115,7 @@ class Keeper:
         self._fetcher = Fetcher(disk, peers, catalog, self._maker)
         self._follower = Follower(map, peers, catalog, self._fetcher, followed, self._whole)
         self._fetcher.is_urgent = lambda: self._follower.is_at_last_margin()
-        self._mover = Mover(peers, catalog, self._maker, is_garbage, published)
+        self._mover = Mover(peers, catalog, disk, self._maker, is_garbage, published)
 
     async def run(self) -> None:
         await self._scan()

@@ -20,6 +20,7 @@ import numpy as np
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
+from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, Effect, NodeStatus, Walked
 from hedgerow.cluster.replicas.names import (
@@ -59,6 +60,12 @@ BUSY_REST_RATIO = 1
 REST_SECONDS = 1.0
 BUSY_TIDY_REST_SECONDS = 10
 """What is only out of place is safe. A pass calls every machine several times, so under load it waits for more."""
+PEAK_BYTES_A_SECOND, PEAK_TIDY_REST_SECONDS = 40 << 20, 30
+"""While its disk takes so much, it rests this long before it tidies a batch, and with less by the square of the share.
+
+At a peak it is the slow machines that put objects out of place, and to tidy those would slow all machines further."""
+LEAST_ROOM_TO_WAIT = 0.2
+"""Of the disk. With less, what is out of place is dropped as soon as it can be."""
 IDLE_REST_RATIO = 20
 ROLL_CALL_REST_RATIO = 4
 LONGEST_REST_SECONDS = 20
@@ -81,6 +88,7 @@ class Mover:
         self,
         peers: Peers,
         catalog: CatalogThread,
+        disk: Disk,
         maker: Maker,
         is_garbage: Callable[[str], Awaitable[bool]],
         published: Published | None,
@@ -94,6 +102,7 @@ class Mover:
         self._peers = peers
         self._live = peers.live
         self._catalog = catalog
+        self._disk = disk
         self._maker = maker
         self._is_garbage = is_garbage
         self._published = published
@@ -111,7 +120,7 @@ class Mover:
         self._placer = Placer(peers, maker)
         self._scans: dict[str, tuple[int, float]] = {}
         """Each keeper's count, and since when it has had that."""
-        self._busy_turn = asyncio.Lock()
+        self._busy_turn, self._peak_turn = asyncio.Lock(), asyncio.Lock()
         self._version, self._version_seen_at = 0, 0.0
 
     def missed(self, map: Map) -> Missed:
@@ -277,8 +286,14 @@ class Mover:
 
     async def _tidy(self, map: Map) -> None:
         """It leaves an object until all that are to own it are up."""
+
+        async def place(run: Entries) -> Left:
+            await self._wait_out_peak(map)
+            return await self._place(map, team, run)
+
         if not (epochs := await self._catalog.call(Catalog.misplacing)):
             return
+        await self._wait_out_peak(map)
         layout, team = map.layout, await self._team(map)
         away = [positions(layout, id) for id in layout.machines if id not in team]
         first_away = np.min([positions(layout), *away], axis=0)
@@ -288,13 +303,20 @@ class Mover:
             due = entries[first_away[slots_of(entries)] >= np.maximum(ks + layout.f, LEAST_OWNERS)]
             state = map.version, team, hash(due.tobytes())
             if not self._still_lacks_room(epoch, state):
-                runs = await map_limited(
-                    lambda run: self._place(map, team, run), batches(due), BATCHES_AT_ONCE
-                )
+                runs = await map_limited(place, batches(due), BATCHES_AT_ONCE)
                 full = set[str]().union(*(left.crowded for left in runs)) & self._heard.keys()
                 if full and not self._failed and sum(len(left.deferred) for left in runs) == len(due):
                     rooms = {id: self._heard[id].rooms for id in full}
                     self._crowded_out[epoch] = state, rooms, time.monotonic() + CROWDED_OUT_SECONDS
+
+    async def _wait_out_peak(self, map: Map) -> None:
+        async with self._peak_turn:
+            for seconds in range(1, PEAK_TIDY_REST_SECONDS + 1):
+                share = await self._catalog.call(Catalog.intake) / PEAK_BYTES_A_SECOND
+                if seconds > PEAK_TIDY_REST_SECONDS * share**2 or self._disk.free_share() < LEAST_ROOM_TO_WAIT:
+                    return
+                self._require_current(map)
+                await asyncio.sleep(1)
 
     def _still_lacks_room(self, epoch: int, state: object) -> bool:
         """Whether to ask again about all that waits for a full disk would be in vain."""
