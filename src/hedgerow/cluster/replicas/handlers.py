@@ -44,7 +44,9 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         for key in (unsound := await offload(len(body), _unsound, kept)):
             del kept[key]
         with using_reserve(head.uses_reserve), putting_cold(head.is_cold):
-            taken = await holder.take(head.since, kept, is_again=head.is_again)
+            taken = await holder.take(
+                head.since, kept, is_again=head.is_again, spare_seconds=head.spare_seconds
+            )
         return msgpack.encode(Taken(taken.fence, taken.free_share, unsound))
 
     async def read(body: bytes) -> Body:

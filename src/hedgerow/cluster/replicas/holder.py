@@ -30,7 +30,9 @@ class Holder:
         self._waiting: dict[bool, list[_Question]] = {}
         self._turns = {verifies: Turns(1, _LOOK_SECONDS) for verifies in (False, True)}
 
-    async def take(self, since: int, kept: Mapping[str, Bytes], *, is_again: bool) -> Taken:
+    async def take(
+        self, since: int, kept: Mapping[str, Bytes], *, is_again: bool, spare_seconds: float = 0
+    ) -> Taken:
         """Store what a writer will count, unless it wrote for a layout that has been fenced off.
 
         The fence is read after the write. So whoever raises it, and then lists the disk, misses no put that counts.
@@ -41,7 +43,7 @@ class Holder:
                 kept = {
                     key: it for key, it in kept.items() if key in damaged or key not in keys[name_of(key)]
                 }
-            await self._disk.objects.start_puts(kept)
+            await self._disk.objects.start_puts(kept, spare_seconds)
             fence = self._disk.fence()
         return Taken(fence, self._disk.free_share())
 

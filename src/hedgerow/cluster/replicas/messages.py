@@ -56,6 +56,8 @@ class PutHead(NamedTuple):
     is_again: bool
     lengths: dict[str, int]
     """By key."""
+    spare_seconds: float
+    """How long the holder may wait for other calls, to share a sync."""
 
 
 class _Put:
@@ -65,11 +67,11 @@ class _Put:
     _head, taken = msgpack.Decoder(PutHead).decode, msgpack.Decoder(Taken).decode
 
     def start(
-        self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]]
+        self, peers: Peers, node: Node, since: int, kept: Mapping[str, list[Bytes]], spare_seconds: float = 0
     ) -> asyncio.Future[bytes]:
         """The answer counts only once it is `taken`, and has passed its `check`."""
         lengths = {key: size_of(it) for key, it in kept.items()}
-        head = PutHead(since, reserve_is_open(), is_cold(), is_again(), lengths)
+        head = PutHead(since, reserve_is_open(), is_cold(), is_again(), lengths, spare_seconds)
         try:
             return peers.start(node, "blobs", self.name, _joined(head, chain(*kept.values())))
         except Unavailable as error:

@@ -34,6 +34,8 @@ ENOUGH_PUTS = 32
 SECONDS_A_HOLDER = 0.02
 MOST_SECONDS = 0.3
 """Rounds are at most so far apart, for each machine that they call, and in all."""
+SPARE_SHARE, MOST_SPARE_SHARE = 1 / 4, 1 / 12
+"""Holders may wait for other fronts' rounds for a share of what a round has waited, and of what it might have."""
 COMPANY_SECONDS = 1.0
 """Rounds wait only for so long after two puts have overlapped. The crowd may consist of readers."""
 MOST_PUTS = 256
@@ -71,6 +73,10 @@ class Parcel:
         """The keys whose bytes the holder found wrong. Unless there is an `error`, it has synced the rest."""
 
 
+def _most_apart(placement: Placement) -> float:
+    return min(SECONDS_A_HOLDER * (len(placement.layout.machines) - 1), MOST_SECONDS)
+
+
 class Round:
     """Its puts share a layout, and the settings of a call. What they send after it has left shares calls too."""
 
@@ -80,6 +86,8 @@ class Round:
         self.parcel_bytes = 0
         """Of the largest."""
         self.left_at: float | None = None
+        self.is_urgent = self._has_waited = False
+        self._opened_at = monotonic()
         self._parcels: dict[str, Parcel] = {}
         self._due: asyncio.Handle | None = None
         self._context = copy_context()
@@ -101,6 +109,7 @@ class Round:
         """With none, at the end of the loop's turn. Only that replaces an earlier order."""
         loop = asyncio.get_running_loop()
         if seconds > 0:
+            self._has_waited = True
             self._due = self._due or loop.call_later(seconds, self._leave, context=self._context)
         else:
             if self._due:
@@ -109,10 +118,14 @@ class Round:
 
     def _leave(self) -> None:
         parcels, senders, self._parcels, self.senders, self._due = self._parcels, self.senders, {}, [], None
+        spare_seconds = 0.0
         if self.left_at is None:
             self.left_at = monotonic()
+            if self._has_waited and not self.is_urgent:
+                waited = self.left_at - self._opened_at
+                spare_seconds = min(SPARE_SHARE * waited, MOST_SPARE_SHARE * _most_apart(self.placement))
         for parcel in parcels.values():
-            self.post.send(parcel, self.placement.layout.since)
+            self.post.send(parcel, self.placement.layout.since, spare_seconds)
         for sender in senders:
             sender.watch(self.parcel_bytes)
 
@@ -151,14 +164,14 @@ class Post:
     def join(self, round: Round, sender: Sender, *, may_wait: bool) -> None:
         """Call it once the put has added its fragments."""
         round.senders.append(sender)
+        round.is_urgent |= not may_wait
         now, seconds = monotonic(), 0.0
         if self.puts > 1:
             self._overlapped_at = now
         is_short = len(round.senders) + 1 <= min(CROWD_SHARE * pace.quick, ENOUGH_PUTS)
         may_wait = may_wait and round is self._open and round.parcel_bytes < PARCEL_BYTES
         if is_short and may_wait and now < self._overlapped_at + COMPANY_SECONDS:
-            apart = min(SECONDS_A_HOLDER * (len(round.placement.layout.machines) - 1), MOST_SECONDS)
-            seconds = self._last_left_at + apart - now
+            seconds = self._last_left_at + _most_apart(round.placement) - now
         round.leave_after(seconds)
 
     def lags(self, node: Node) -> bool:
@@ -169,14 +182,14 @@ class Post:
             or self._backlog_bytes[node.id] >= BACKLOG_BYTES
         )
 
-    def send(self, parcel: Parcel, since: int) -> None:
+    def send(self, parcel: Parcel, since: int, spare_seconds: float) -> None:
         node, kept, parcel.kept = parcel.node, parcel.kept, {}
         call: asyncio.Future[Any]
         if is_own := node.id == self._peers.live.me.id:
             joined = {key: b"".join(parts) for key, parts in kept.items()}
             call = spawn(self._holder.take(since, joined, is_again=is_again()))
         else:
-            call = PUT.start(self._peers, node, since, kept)
+            call = PUT.start(self._peers, node, since, kept, spare_seconds)
         call.add_done_callback(partial(self._end, parcel, tuple(kept), is_own, since, self.load.begin(node)))
 
     def leave(self, parcel: Parcel) -> None:

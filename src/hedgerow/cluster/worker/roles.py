@@ -1,6 +1,7 @@
 """Puts each role together from its parts."""
 
 import asyncio
+import ctypes
 import logging
 import os
 import resource
@@ -73,6 +74,7 @@ from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
 
 _BUNDLERS = 8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _NICER = 8
 """A sixth of the weight, where processors are short."""
 _REFUSING_SECONDS = 1.0
@@ -325,8 +327,17 @@ def _take_priority(role: str) -> None:
         os.nice(_NICER)
 
 
+def _keep_large_buffers() -> None:
+    """A keeper's are of several megabytes. To map and clear each afresh would be a seventh of its work."""
+    with suppress(AttributeError):  # Only glibc has the call.
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 96 << 20)
+
+
 def run(cluster_file: str, name: str, role: str) -> None:
     _take_priority(role)
+    if role == "keeper":
+        _keep_large_buffers()
     log_as_json(name, role)
     count_apart()
     uvloop.run(_main(cluster_file, name, role))

@@ -3,13 +3,14 @@
 import asyncio
 import errno
 import fcntl
+import math
 import os
+import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import chain, groupby, islice
 from pathlib import Path
-from time import monotonic
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
@@ -51,7 +52,10 @@ DOUBTED_BYTES = 128 << 20
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
 
-_LOOKS_A_SHORT_LISTING, _SHORT_ENTRIES = 4, 32
+GATHERED_BYTES = 2 << 20
+"""Puts that may wait for others do so only until they have this much together."""
+
+_SHORT_ENTRIES, _LISTING_SECONDS = 32, 1.0
 _TORN = "the disk took only a part"
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
@@ -96,6 +100,13 @@ class LoggedObjects(FolderObjects):
         self._on_doubt = on_doubt
         self.changes = Changes(self.path)
         self._waiting: list[_Put] = []
+        self._waiting_bytes = 0
+        self._due_at = math.inf
+        """When the first of the puts that wait is to be written."""
+        self._timer: asyncio.Handle | None = None
+        self._files: dict[str, set[str] | None] = {}
+        """By prefix, what the folders of some epochs had a moment ago, if it was little."""
+        self._files_until = 0.0
         self._is_appending = self._was_cold = False
         self._cold_turns, self._shared_turn = asyncio.Semaphore(cold.WRITES_AT_ONCE), asyncio.Lock()
         self._shared_until = 0.0
@@ -111,8 +122,11 @@ class LoggedObjects(FolderObjects):
         """`put`, for a caller who would otherwise need a task."""
         return self.start_puts({name: memoryview(data).cast("B")})
 
-    def start_puts(self, objects: Mapping[str, Bytes]) -> asyncio.Future[Any]:
-        """The same for many. The small ones of an epoch share one write, and its outcome."""
+    def start_puts(self, objects: Mapping[str, Bytes], spare_seconds: float = 0) -> asyncio.Future[Any]:
+        """The same for many. The small ones of an epoch share one write, and its outcome.
+
+        A sync costs more than a round's bytes do, so they wait for other puts for up to `spare_seconds`.
+        """
         puts, small = list[asyncio.Future[None]](), dict[str, list[tuple[str, Bytes]]]()
         filed = self._with_files(objects)
         for name, data in objects.items():
@@ -122,26 +136,51 @@ class LoggedObjects(FolderObjects):
                 small.setdefault(prefix_of(name), []).append((name, data))
         for group in small.values():
             for at in range(0, len(group), RECORDS_A_WRITE):
-                puts.append(self._start_appending(group[at : at + RECORDS_A_WRITE]))
+                puts.append(self._start_appending(group[at : at + RECORDS_A_WRITE], spare_seconds))
         return puts[0] if len(puts) == 1 else asyncio.gather(*puts)
 
     def _with_files(self, names: Collection[str]) -> set[str]:
-        """To look for a name that is not there costs the kernel as much as to list a short folder."""
-        if len(names) >= _LOOKS_A_SHORT_LISTING and len(prefixes := set(map(prefix_of, names))) == 1:
-            with suppress(OSError), os.scandir(self.epoch_folder(epoch_of(prefixes.pop()))) as entries:
-                if len(found := {it.name for it in islice(entries, _SHORT_ENTRIES)}) < _SHORT_ENTRIES:
-                    return found.intersection(names)
-        return set(filter(self.has_file, names))
+        """Of several, it may miss a new file. But a small object has one only if an earlier release wrote that."""
+        if len(names) == 1:
+            return set(filter(self.has_file, names))
+        if (now := time.monotonic()) >= self._files_until:
+            self._files, self._files_until = {}, now + _LISTING_SECONDS
+        listings, found = self._files, set[str]()
+        for prefix in {name[:8] for name in names}:
+            if prefix not in listings:
+                listings[prefix] = self._short_listing(epoch_of(prefix))
+            if (files := listings[prefix]) is None:
+                return set(filter(self.has_file, names))
+            found |= files.intersection(names)
+        return found
 
-    def _start_appending(self, objects: list[tuple[str, Bytes]]) -> asyncio.Future[None]:
-        loop = asyncio.get_running_loop()
+    def _short_listing(self, epoch: int) -> set[str] | None:
+        with suppress(OSError), os.scandir(self.epoch_folder(epoch)) as entries:
+            if len(found := {it.name for it in islice(entries, _SHORT_ENTRIES)}) < _SHORT_ENTRIES:
+                return found
+        return None
+
+    def _start_appending(
+        self, objects: list[tuple[str, Bytes]], spare_seconds: float
+    ) -> asyncio.Future[None]:
+        loop, now = asyncio.get_running_loop(), time.monotonic()
         if not (kind := _Kind(epoch_of(objects[0][0]), reserve_is_open(), cold.is_cold())).is_cold:
-            self._shared_until = monotonic() + cold.SHARED_SECONDS
+            self._shared_until = now + cold.SHARED_SECONDS
         self._waiting.append(_Put(objects, stored := loop.create_future(), kind))
-        if not self._is_appending:
-            self._is_appending = True
-            loop.call_soon(self._append_next)
+        self._waiting_bytes += sum([len(data) for _, data in objects])
+        if (due_at := now + spare_seconds * (self._waiting_bytes < GATHERED_BYTES)) < self._due_at:
+            self._due_at = due_at
+            if not self._is_appending:
+                self._append_when_due(due_at - now)
         return stored
+
+    def _append_when_due(self, seconds: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._timer = (
+            loop.call_later(seconds, self._append_next) if seconds > 0 else loop.call_soon(self._append_next)
+        )
 
     async def put_new(self, objects: Mapping[str, bytes]) -> None:
         """`put` for many that have no copy here yet, with one write for the small ones of each epoch."""
@@ -293,7 +332,7 @@ class LoggedObjects(FolderObjects):
         return np.array(files, KEPT) if logged is None else np.concatenate([logged, np.array(files, KEPT)])
 
     def _is_shared(self) -> bool:
-        return monotonic() < self._shared_until
+        return time.monotonic() < self._shared_until
 
     async def _put_cold(self, name: str, data: Bytes) -> None:
         async with self._cold_turns, self._shared_turn if self._is_shared() else nullcontext():
@@ -312,12 +351,12 @@ class LoggedObjects(FolderObjects):
                 room -= sum(len(data) for _, data in put.objects) if kind.is_cold else 0
             else:
                 self._waiting.append(put)
+        if not self._waiting:
+            self._waiting_bytes, self._due_at = 0, math.inf
         return batch
 
     def _append_next(self) -> None:
-        if not self._waiting:
-            self._is_appending = False
-            return
+        self._is_appending, self._timer = True, None
         epoch, uses_reserve, _ = (batch := self._next_batch())[0].kind
         parts = records.frames(epoch, [(hash_of(name), data) for put in batch for name, data in put.objects])
         size = sum(map(len, parts))
@@ -387,7 +426,11 @@ class LoggedObjects(FolderObjects):
                 stored.set_exception(error)
             else:
                 stored.set_result(None)
-        self._append_next()
+        if (seconds := self._due_at - time.monotonic()) <= 0:
+            return self._append_next()
+        self._is_appending = False
+        if self._waiting:
+            self._append_when_due(seconds)
 
     def _open_begun(self, epoch: int, size: int) -> int | None:
         """The log, locked for appending, if it has bytes: whoever wrote the first made its name durable."""

@@ -60,7 +60,7 @@ BUSY_REST_RATIO = 1
 REST_SECONDS = 1.0
 BUSY_TIDY_REST_SECONDS = 10
 """What is only out of place is safe. A pass calls every machine several times, so under load it waits for more."""
-PEAK_BYTES_A_SECOND, PEAK_TIDY_REST_SECONDS = 40 << 20, 30
+PEAK_BYTES_A_SECOND, PEAK_TIDY_REST_SECONDS = 24 << 20, 30
 """While its disk takes so much, it rests this long before it tidies a batch, and with less by the square of the share.
 
 At a peak it is the slow machines that put objects out of place, and to tidy those would slow all machines further."""
@@ -313,7 +313,10 @@ class Mover:
         async with self._peak_turn:
             for seconds in range(1, PEAK_TIDY_REST_SECONDS + 1):
                 share = await self._catalog.call(Catalog.intake) / PEAK_BYTES_A_SECOND
-                if seconds > PEAK_TIDY_REST_SECONDS * share**2 or self._disk.free_share() < LEAST_ROOM_TO_WAIT:
+                if (
+                    seconds > PEAK_TIDY_REST_SECONDS * share**2
+                    or self._disk.free_share() < LEAST_ROOM_TO_WAIT
+                ):
                     return
                 self._require_current(map)
                 await asyncio.sleep(1)
