@@ -35,7 +35,8 @@ SECONDS_A_HOLDER = 0.02
 MOST_SECONDS = 0.3
 """Rounds are at most so far apart, for each machine that they call, and in all."""
 SPARE_SHARE, MOST_SPARE_SHARE = 1 / 4, 1 / 12
-"""Holders may wait for other fronts' rounds for a share of what a round has waited, and of what it might have."""
+"""Unless a round is full, its holders may wait for other fronts' rounds: for a share of what it has waited, and at most
+of what it might have."""
 COMPANY_SECONDS = 1.0
 """Rounds wait only for so long after two puts have overlapped. The crowd may consist of readers."""
 MOST_PUTS = 256
@@ -121,7 +122,7 @@ class Round:
         spare_seconds = 0.0
         if self.left_at is None:
             self.left_at = monotonic()
-            if self._has_waited and not self.is_urgent:
+            if self._has_waited and not self.is_urgent and len(senders) < ENOUGH_PUTS:
                 waited = self.left_at - self._opened_at
                 spare_seconds = min(SPARE_SHARE * waited, MOST_SPARE_SHARE * _most_apart(self.placement))
         for parcel in parcels.values():
