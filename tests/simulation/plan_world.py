@@ -25,7 +25,7 @@ from hedgerow.engine.data import apart
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.service import wire
-from hedgerow.service.ranges import HOLDERS, PLAN, ReadRanges
+from hedgerow.service.ranges import PLAN, ReadRanges, holders_of
 from hedgerow.storage.coding import pieces
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import object_name
@@ -201,7 +201,7 @@ class Site:
             return pa.table({"position": positions, "payload": loading.result()})
         table = pa.table({"position": positions, "payload": inline, payloads.APART: places})
         table = self.fronts[machine][0].planned(token, table)
-        record = holders._holders(table.schema.field(PLAN).metadata[HOLDERS]).record()
+        record = holders_of(table).record()
         for position, plan in zip(positions, table[PLAN].to_pylist(), strict=True):
             for chunk, (grant, *_) in zip(
                 self.chunks(position), record.iter_unpack(plan or b""), strict=True

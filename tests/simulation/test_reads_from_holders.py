@@ -252,6 +252,24 @@ def test_plans_need_no_front_while_two_holders_are_gone(seed):
         assert counts["done"] == 1 and counts["relayed"]
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_paused_holder_is_left_before_it_counts_as_failed_and_is_asked_again_once_it_answers(
+    seed, monkeypatch
+):
+    with five_nodes(seed) as site:
+        readers, left = Readers(site), []
+        readers.read_all()
+        monkeypatch.setattr(site.nodes, "note_failure", lambda *_: left.append("failed"))
+        doubt = site.nodes.doubt
+        monkeypatch.setattr(site.nodes, "doubt", lambda node: left.append(node.address[0]) or doubt(node))
+        paused = readers.random.choice(list(site.fronts))
+        paused.paused_until = site.world.loop.now + 5
+        counts = readers.read_all()
+        assert counts["done"] == 1 and counts["relayed"] and set(left) == {paused.node.host}
+        readers.wait(6)
+        assert readers.read_all() == {"done": 1}
+
+
 class AnyChecksum:
     def __ne__(self, other):
         return False

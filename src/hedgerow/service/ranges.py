@@ -6,13 +6,18 @@ chunk. The client then asks each holder for its ranges, and checks every chunk.
 
 import struct
 from collections.abc import Iterator
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+import pyarrow as pa
 
 from hedgerow.api.costs import NAMES_BYTES, Cost
 from hedgerow.api.request import Request
 from hedgerow.enrich.protocol import ReadGaps
+from hedgerow.format import payloads
+from hedgerow.format.claims import I64
 from hedgerow.service.messages import Get, Read, Take
 
 PLANNABLE = Get, Read, ReadGaps, Take
@@ -22,6 +27,7 @@ PLAN = "payload\tplan"
 HOLDERS = b"holders"
 TERMS = struct.Struct("<24sIIQ")
 """A chunk's object, offset and size, and until when it may be read, in Unix seconds."""
+_SIZE_IN_TERMS = slice(28, 32)
 SEAL_BYTES = 16
 GRANT_BYTES = TERMS.size + SEAL_BYTES
 """A *grant* is the terms and then their seal, which holds for one token."""
@@ -44,6 +50,24 @@ class Holders(msgspec.Struct, frozen=True):
     def record(self) -> struct.Struct:
         """A chunk's grant, its checksum, and the index in `addresses` of the holder of each fragment."""
         return struct.Struct(f"<{GRANT_BYTES}sQ{self.width}H")
+
+
+def holders_of(planned: pa.Table) -> Holders:
+    return _decoded(planned.schema.field(PLAN).metadata[HOLDERS])
+
+
+@lru_cache(16)
+def _decoded(holders: bytes) -> Holders:
+    return msgspec.msgpack.decode(holders, type=Holders)
+
+
+def planned_bytes(planned: pa.Table) -> I64:
+    """For each row, the bytes that its plan stands for."""
+    plans, step = planned[PLAN].combine_chunks(), holders_of(planned).record().size
+    bounds = payloads.offsets(plans)
+    records = np.frombuffer(plans.buffers()[2], np.uint8)[bounds[0] : bounds[-1]].reshape(-1, step)
+    sizes = records[:, _SIZE_IN_TERMS].copy().view("<u4")
+    return np.diff(np.append(0, sizes.cumsum(dtype=np.int64))[(bounds - bounds[0]) // step])
 
 
 class Misdirected(NamedTuple):

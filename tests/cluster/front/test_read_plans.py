@@ -19,6 +19,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
+from hedgerow.client.batching import lookahead
 from hedgerow.client.batching.lookahead import Lookahead
 from hedgerow.client.batching.mixture import Mixture
 from hedgerow.client.http import holders, remote
@@ -27,8 +28,9 @@ from hedgerow.client.http.range_connection import RangeConnection
 from hedgerow.cluster import local
 from hedgerow.cluster.front.ranges import Seals
 from hedgerow.errors import Unauthorized
+from hedgerow.format.payloads import LARGE_BYTES
 from hedgerow.service import messages
-from hedgerow.service.ranges import PLAN
+from hedgerow.service.ranges import PLAN, planned_bytes
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, RevokeToken, digest_of
 
 NAME = bytes(range(24))
@@ -163,6 +165,26 @@ def test_batches_that_are_planned_ahead_are_those_read_alone(lab, monkeypatch, i
     for batch, (rows, read) in zip(batches, reads, strict=True):
         assert rows is batch and read().equals(lab.rows.take(batch % len(lab.rows)))
     assert do_plans_fail or len(takes) <= 5 * (1 + is_mixed)
+
+
+@pytest.mark.parametrize("most_bytes", [0, 7 << 20, 1 << 30])
+def test_a_few_batches_fetch_their_clips_together(lab, monkeypatch, most_bytes):
+    mixture, fetched, filled = Mixture(lab.pin), [], holders.PlanReader.filled
+    batches = [np.random.default_rng(seed).integers(200, size=20) for seed in range(5)]
+
+    def noted(reader, planned, *given):
+        table = filled(reader, planned, *given)
+        sizes = [len(each or b"") for each in table["payload"].to_pylist()]
+        assert planned_bytes(planned).tolist() == [size * (size >= LARGE_BYTES) for size in sizes]
+        fetched.append(len(table) // 20)
+        return table
+
+    monkeypatch.setattr(holders.PlanReader, "filled", noted)
+    monkeypatch.setattr(lookahead, "_BYTES_A_HOLDER", most_bytes)
+    monkeypatch.setattr(lookahead, "_MOST_BUNCH_BYTES", most_bytes)
+    for rows, read in Lookahead(mixture, mixture.schema(None)).reads(batches):
+        assert read().equals(lab.rows.take(rows))
+    assert sum(fetched) == 5 and len(fetched) in {0: [5], 7 << 20: [3, 4], 1 << 30: [2]}[most_bytes]
 
 
 def test_one_clip_and_a_client_of_one_node_go_through_a_front(lab, plans):

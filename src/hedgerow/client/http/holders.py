@@ -9,28 +9,32 @@ import random
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import cache, lru_cache
+from functools import cache, partial
+from math import inf
 from typing import NamedTuple
 
-import msgspec
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.client.http.connection import parse_address
 from hedgerow.client.http.nodes import Node, Nodes
-from hedgerow.client.http.range_connection import RangeConnection
+from hedgerow.client.http.range_connection import Late, RangeConnection
 from hedgerow.client.http.rooms import Rooms
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import payloads
-from hedgerow.service.ranges import ASK, HOLDERS, PLAN, TERMS, Holders
+from hedgerow.service.ranges import ASK, PLAN, TERMS, Holders, holders_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 
-_REQUEST_BYTES = 4 << 20
-"""A holder's ranges are divided into requests of about this much."""
+_REQUEST_BYTES = 3 << 20
+"""A holder's ranges are divided evenly into requests of about this much, or less."""
 _REQUEST_ASKS = 4096
 _CONNECTIONS = 2
 """To each holder. It works on one request while the answer to the other is read."""
 _ROUNDS = 4
+_LATE_FACTOR = 4
+_USUAL_WEIGHT = 0.1
+_LEAVING_SECONDS = 10.0
+"""No two holders are left for lateness within this time: that is more likely an overload, which decoding adds to."""
 _TIDY_SECONDS = 5.0
 _CUTS_KNOWN = 50_000
 
@@ -66,12 +70,15 @@ class PlanReader:
         self._lines: defaultdict[Node, _Line] = defaultdict(_Line)
         self._rooms = Rooms()
         self._is_tidying = False
+        self._usual_seconds = inf
+        """For a request."""
+        self._answered_at = self._left_at = -inf
         self._cuts: dict[bytes, Cut] = {}
         """Of the objects that proved not to be cut as a full part is."""
 
     def filled(self, table: pa.Table, token: str, deadline: float) -> pa.Table | None:
         """The table with its payloads and no plan, or None if a front must read it."""
-        holders = _holders(table.schema.field(PLAN).metadata[HOLDERS])
+        holders = holders_of(table)
         unpack, chunks, ends = holders.record().iter_unpack, [], [size_bytes := 0]
         for plan in (plans := table[PLAN].combine_chunks()).drop_null().to_pylist():
             for grant, checksum, *row in unpack(plan):
@@ -160,8 +167,15 @@ class PlanReader:
             line.idle = [it for it in line.idle if it.is_open]
             connection = line.idle.pop() if line.idle else RangeConnection(node)
             packed = b"".join([ask.packed for ask in asks])
+            rooms, began = [it.room for it in wanted], (clock := asyncio.get_running_loop().time)()
             try:
-                misdirected = await connection.read(token, packed, [it.room for it in wanted], deadline)
+                misdirected = await connection.read(
+                    token, packed, rooms, deadline, partial(self._is_late, node, began)
+                )
+            except Late:
+                self._left_at = clock()
+                self._nodes.doubt(node)
+                return wanted
             except OSError as error:
                 self._nodes.note_failure(node, error)
                 return wanted
@@ -171,25 +185,34 @@ class PlanReader:
             except HedgerowError:
                 return None
             line.idle.append(connection)
+        self._answered_at = clock()
+        seconds, usual = self._answered_at - began, self._usual_seconds
+        self._usual_seconds = seconds if usual == inf else usual + _USUAL_WEIGHT * (seconds - usual)
         if len(self._cuts) > _CUTS_KNOWN:
             self._cuts.clear()
         self._cuts.update((wanted[at].name, Cut(size_bytes, k)) for at, size_bytes, k in misdirected)
         return [wanted[each.at] for each in misdirected]
 
+    def _is_late(self, node: Node, began: float, silent_seconds: float) -> bool:
+        """Whether to ask the others for a silent holder's ranges, long before it would count as failed."""
+        return node.is_down or (
+            silent_seconds > _LATE_FACTOR * self._usual_seconds
+            and not node.has_spoken_within(silent_seconds / 2)
+            and self._answered_at > began > self._left_at + _LEAVING_SECONDS
+            and not node.is_crowded
+        )
+
 
 def _requests(shares: dict[Node, list[_Ask]]) -> Iterator[tuple[Node, list[_Ask]]]:
     for node, asks in shares.items():
         first = size_bytes = 0
+        total_bytes = sum(len(ask.wanted.room) for ask in asks)
+        even_bytes = total_bytes / -(-total_bytes // _REQUEST_BYTES)
         for at, ask in enumerate(asks, 1):
             size_bytes += len(ask.wanted.room)
-            if size_bytes >= _REQUEST_BYTES or at - first == _REQUEST_ASKS or at == len(asks):
+            if size_bytes >= even_bytes or at - first == _REQUEST_ASKS or at == len(asks):
                 yield node, asks[first:at]
                 first, size_bytes = at, 0
-
-
-@lru_cache(16)
-def _holders(encoded: bytes) -> Holders:
-    return msgspec.msgpack.decode(encoded, type=Holders)
 
 
 @cache

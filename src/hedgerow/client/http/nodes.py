@@ -64,6 +64,9 @@ class Node:
     def hear(self) -> None:
         self._heard_at = monotonic()
 
+    def has_spoken_within(self, seconds: float) -> bool:
+        return monotonic() - self._heard_at < seconds
+
     def hear_of_crowd(self) -> None:
         self.crowded_at = monotonic()
 
@@ -212,6 +215,12 @@ class Nodes:
         if all(each.is_down for each in self.all.values()):  # Retired ones of the URL may be back.
             with self._learning:
                 self.all = {it: self._unchecked(it) for it in self._given} | self.all
+
+    def doubt(self, node: Node) -> None:
+        """It is down until it passes a check, which begins at once."""
+        if not node.is_down:
+            node.is_down, node.failed_at = True, monotonic()
+            self._start_check(node)
 
     def may_trust_any(self) -> bool:
         return any(node.is_trusted or not node.is_down for node in self.all.values())

@@ -8,7 +8,7 @@ import asyncio
 import socket
 import ssl
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from time import monotonic
 from typing import Any, cast
@@ -24,9 +24,13 @@ from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
 from hedgerow.service.ranges import Misdirected, ReadRanges
 
-_TICK_SECONDS = HASTY_SECONDS / 2
+_TICK_SECONDS = HASTY_SECONDS / 8
 _SCRATCH_BYTES = 16 << 10
 _MOST_MESSAGE_BYTES = 1 << 20
+
+
+class Late(TimeoutError):
+    """The caller would wait no longer, though the node may be well."""
 
 
 class RangeConnection(asyncio.BufferedProtocol):
@@ -45,9 +49,17 @@ class RangeConnection(asyncio.BufferedProtocol):
         self._has_heard = False
 
     async def read(
-        self, token: str, asks: bytes, rooms: Sequence[memoryview], deadline: float
+        self,
+        token: str,
+        asks: bytes,
+        rooms: Sequence[memoryview],
+        deadline: float,
+        is_late: Callable[[float], bool] = lambda _: False,
     ) -> list[Misdirected]:
-        """Fill the room of each ask but those that it returns. An answer that moves outlasts the deadline."""
+        """Fill the room of each ask but those that it returns. An answer that moves outlasts the deadline.
+
+        `is_late` is asked from time to time, with the seconds for which the node has been silent.
+        """
         body = wire.encode(ReadRanges(asks), None)
         head = (
             f"POST {wire.PATH}{ReadRanges.__name__} HTTP/1.1\r\nHost: hedgerow\r\n{USER_AGENT}"
@@ -55,13 +67,13 @@ class RangeConnection(asyncio.BufferedProtocol):
         )
         try:
             if not self._transport:
-                await self._wait(asyncio.ensure_future(self._dial()), deadline)
+                await self._wait(asyncio.ensure_future(self._dial()), deadline, is_late)
             if not (self._transport and self.is_open):
                 raise ConnectionError("it closed the connection")
             answer = asyncio.Future[list[Misdirected]]()
             self._answer, self._rooms = answer, rooms
             self._transport.write(head.encode() + body)
-            await self._wait(answer, deadline)
+            await self._wait(answer, deadline, is_late)
             return answer.result()
         except BaseException:
             self.close()
@@ -80,7 +92,9 @@ class RangeConnection(asyncio.BufferedProtocol):
         name = host if tls else None
         await aiofastnet.create_connection(loop, lambda: self, host, port, ssl=tls, server_hostname=name)
 
-    async def _wait(self, work: asyncio.Future[Any], deadline: float) -> None:
+    async def _wait(
+        self, work: asyncio.Future[Any], deadline: float, is_late: Callable[[float], bool]
+    ) -> None:
         """Silence is counted in ticks, since another thread may hold the interpreter lock for any time."""
         node, waited, silent = self._node, 0.0, 0.0
         try:
@@ -89,6 +103,8 @@ class RangeConnection(asyncio.BufferedProtocol):
                 least = HASTY_SECONDS if node.is_missed() else node.nodes.silence_seconds
                 if silent >= max(least, min(waited - silent, wire.LONGEST_SILENCE_SECONDS)):
                     raise TimeoutError("it fell silent")
+                if silent > _TICK_SECONDS and is_late(silent):
+                    raise Late
                 if monotonic() > deadline and not self._unfilled:
                     raise TimeoutError("it did not answer")
                 self._has_heard = False

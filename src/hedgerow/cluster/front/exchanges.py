@@ -7,6 +7,7 @@ import asyncio
 import fcntl
 import os
 import re
+import socket
 import termios
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
@@ -252,7 +253,16 @@ class Exchange(asyncio.BufferedProtocol):
             self.moved_bytes += sent
             piece = bytes(piece[sent : sent + _COPIED_BYTES])
         self.moved_bytes += len(piece)
+        if len(piece) <= JOINED_BYTES:
+            return transport.write(piece)
+        self._cork(True)
         transport.write(piece)
+        self._cork(False)
+
+    def _cork(self, is_on: bool) -> None:
+        """TLS writes 16 KiB at a time, and each would be a packet that wakes the client."""
+        with suppress(OSError):
+            self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
     def _queued(self) -> bytes:
         """What the kernel has yet to send. It wakes a writer only once megabytes have gone."""

@@ -11,6 +11,7 @@ from functools import lru_cache
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
@@ -120,7 +121,7 @@ class RangeServer:
         if (size_bytes := sum(ask[2] for ask in asks)) > MOST_BYTES:
             raise InvalidInput(f"the ranges of a request may have {MOST_BYTES:,} bytes, not {size_bytes:,}")
         bodies = await self._located({ask[0] for ask in asks})
-        room, end = wire.allocate(size_bytes), 0
+        room, end = np.empty(size_bytes, np.uint8).data, 0  # Arrow's pool would fault it in each time.
         misdirected, own, own_names, others = [], [], [], []
         for at, (name, offset, length, piece_bytes) in enumerate(asks):
             body = bodies.get(name)
