@@ -20,7 +20,8 @@ from hedgerow.service.messages import ImportRows
 from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
 from hedgerow.util.threads import Pool
 
-PARTS_AT_ONCE = 4
+PARTS_AT_ONCE = 8
+_HASHING_THREADS = 4
 _RENEW_SECONDS = 2.0
 _MOST_ROUNDS = 8
 """Parts are sent again only if a full collection took them while the upload stood still."""
@@ -43,7 +44,10 @@ def as_part(chunks: Iterable[memoryview]) -> pa.Table:
     """Of a type that is never sent as a light page, which would cost two copies."""
     listed = list(chunks)
     bounds = np.array([0, *accumulate(map(len, listed))], np.int64)
-    buffers = [None, pa.py_buffer(bounds), pa.py_buffer(b"".join(listed))]
+    joined = np.concatenate(
+        [np.frombuffer(it, np.uint8) for it in [b"", *listed]]
+    )  # Without the interpreter lock.
+    buffers = [None, pa.py_buffer(bounds), pa.py_buffer(joined)]
     return pa.table({"chunk": pa.Array.from_buffers(pa.large_binary(), len(listed), buffers)})
 
 
@@ -69,7 +73,8 @@ def _worth_dividing(data: pa.Table) -> pa.Table | None:
 
 def _upload(call: Call, request: ImportRows, data: pa.Table) -> Any:
     hold = HoldUpload(request.branch, os.urandom(8).hex())
-    table, promises, chunks = keyed_rows.divide(data, call(hold))
+    with Pool(_HASHING_THREADS, "hedgerow-hash") as pool:
+        table, promises, chunks = keyed_rows.divide(data, call(hold), pool.map)
     keyed = ImportKeyed(**msgspec.structs.asdict(request), upload=hold.upload, promises=promises)
     for _ in range(_MOST_ROUNDS):
         try:

@@ -3,7 +3,9 @@
 Each payload then starts with a tag: after `_WHOLE` come its bytes, and after `_KEYED` its key.
 """
 
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from itertools import chain
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
@@ -34,27 +36,32 @@ class Divided(NamedTuple):
     """By their keys, in the order of the rows."""
 
 
-def divide(table: pa.Table, token: str) -> Divided:
-    """The column "payload" must be valid, and binary or large binary. Any links get the keys of their payloads."""
+_Lot: TypeAlias = list[memoryview]
+_Hashed: TypeAlias = list[tuple[bytes, Promise]]
+
+
+def divide(
+    table: pa.Table,
+    token: str,
+    each: Callable[[Callable[[_Lot], _Hashed], list[_Lot]], Iterable[_Hashed]] = map,
+) -> Divided:
+    """The column "payload" must be valid, and binary or large binary. Any links get the keys of their payloads.
+
+    `each` may be a pool's `map`, which then hashes them side by side.
+    """
     import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
 
     promises: dict[bytes, Promise] = {}
     chunks: dict[bytes, memoryview] = {}
 
-    def name(payload: memoryview) -> bytes:
-        hashed, step = Hash(len(payload), payload), payloads.PART_BYTES
-        key, keys = hashed.key(), []
-        if len(payload) <= step:
-            chunks[key] = payload
-        else:
-            for start in range(0, len(payload), step):
-                keys.append(payloads.key_of(chunk := payload[start : start + step]))
-                chunks[keys[-1]] = chunk
-        promises[key] = Promise(hashed.proof(token), keys)
-        return _KEYED + key
-
     def tag(array: pa.Array) -> pa.Array:
-        keyed = {at: name(payload) for at, payload in payloads.large(array).items()}
+        large, keyed = payloads.large(array), {}
+        hashed = chain.from_iterable(
+            each(lambda lot: [_hashed(it, token) for it in lot], _lots(large.values()))
+        )
+        for (at, payload), (key, promise) in zip(large.items(), hashed, strict=True):
+            keyed[at], promises[key] = _KEYED + key, promise
+            chunks.update(zip(promise.chunks or [key], _cut(payload), strict=True))
         whole = pc.binary_join_element_wise(_WHOLE, payloads.without(array, keyed), b"")
         return pc.coalesce(payloads.spread(keyed, len(array)), whole)
 
@@ -64,6 +71,30 @@ def divide(table: pa.Table, token: str) -> Divided:
         links = pa.array([link and _key_of(each) + link[KEY_BYTES:] for each, link in pairs], pa.binary())
         table = table.set_column(table.column_names.index(LINK), LINK, links)
     return Divided(table.set_column(table.column_names.index("payload"), "payload", tagged), promises, chunks)
+
+
+def _lots(large: Iterable[memoryview]) -> list[_Lot]:
+    lots, room = list[_Lot](), 0
+    for payload in large:
+        if room <= 0:
+            lots.append([])
+            room = payloads.PART_BYTES
+        lots[-1].append(payload)
+        room -= len(payload)
+    return lots
+
+
+def _cut(payload: memoryview) -> list[memoryview]:
+    return [
+        payload[start : start + payloads.PART_BYTES] for start in range(0, len(payload), payloads.PART_BYTES)
+    ]
+
+
+def _hashed(payload: memoryview, token: str) -> tuple[bytes, Promise]:
+    hashed, is_cut = Hash(len(payload), payload), len(payload) > payloads.PART_BYTES
+    return hashed.key(), Promise(
+        hashed.proof(token), list(map(payloads.key_of, _cut(payload))) if is_cut else []
+    )
 
 
 def _key_of(tagged: bytes) -> bytes:

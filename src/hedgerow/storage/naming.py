@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 from blake3 import blake3
 
-from hedgerow.storage.objects import Bytes, Objects, epoch_prefix, hash_of
+from hedgerow.storage.objects import Bytes, Objects, epoch_prefix, hash_of, object_name
 
 MOST_CHOICES = 512
 SALT_BYTES = 2
@@ -31,11 +31,12 @@ def completed(name: str, data: Bytes) -> bytes | None:
 
 def named(objects: Objects | None, epoch: int, parts: Sequence[Bytes]) -> tuple[str, bytes]:
     """A new object's name and bytes: the parts, and perhaps two more bytes at the end, which readers must ignore."""
-    hasher, salt, size_bytes = blake3(), b"", sum(map(len, parts))
+    if not (isinstance(objects, Choosing) and (is_good := objects.good_names(sum(map(len, parts))))):
+        return object_name(epoch, data := b"".join(parts)), data  # BLAKE3 is quicker on one long input.
+    hasher = blake3()
     for part in parts:
         hasher.update(part)
-    if isinstance(objects, Choosing) and (is_good := objects.good_names(size_bytes)):
-        for salt in _SALTS:
-            if is_good(hasher.copy().update(salt).digest(2)):
-                break
+    for salt in _SALTS:
+        if is_good(hasher.copy().update(salt).digest(2)):
+            break
     return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), b"".join([*parts, salt])

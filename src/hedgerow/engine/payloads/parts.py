@@ -25,6 +25,7 @@ from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import BULK_KEYS
 from hedgerow.storage.securing import secure
+from hedgerow.util.tasks import offload
 
 PARTS_AT_ONCE = 4
 _COLUMNS = {"key": pa.binary(), "offset": pa.uint32(), "checksum": pa.uint64()}
@@ -132,7 +133,9 @@ async def _write(
     engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], origin: int = 0
 ) -> tuple[int, Segment, dict[bytes, Held]]:
     nonce = os.urandom(segment.NONCE_BYTES)
-    (entry, data, packed), lists = encode(engine, fence.epoch, token, chunks, nonce, origin)
+    (entry, data, packed), lists = await offload(
+        4 * sum(map(len, chunks.values())), encode, engine, fence.epoch, token, chunks, nonce, origin
+    )
     engine.index.announce(entry, packed)
     with putting_cold():
         await engine.objects.put(entry.object, data)

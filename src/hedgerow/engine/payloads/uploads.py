@@ -55,7 +55,7 @@ async def _note(engine: Engine) -> dict[str, bytes]:
 
 async def take_part(engine: Engine, token: str, given: Sequence[Bytes]) -> None:
     """The keys are worked out here, so a chunk is only ever found under its own."""
-    chunks = {payloads.key_of(each): each for each in given}
+    chunks = await offload(4 * sum(map(len, given)), lambda: {payloads.key_of(each): each for each in given})
     async with Lease(engine.refs) as lease:
         for _ in range(_CLOSED_EPOCHS):
             fence, _, _ = await engine.read([], [])
