@@ -1,4 +1,4 @@
-"""Moves clips of 30 to 400 KB through hedgerow or nginx, and prints a line of JSON for each case.
+"""Moves clips of 30 to 400 KB through hedgerow or a peer, and prints a line of JSON for each case.
 
     taskset -c 0-4 python benchmarks/audio_path.py WORK SYSTEM [--cases scan,batches4] [--clips 8000]
 
@@ -6,33 +6,45 @@ SYSTEM is one of
 
     folder, 3, 5, 13     hedgerow in a folder, or on so many local nodes. Add -tls, as in 5-tls.
     nginx, nginx-tls     Ranges of large files, by pipelined requests and sendfile. This is the ceiling.
+    seaweedfs            One object for each clip, through its S3 port, with one copy and no TLS.
+    3-s3                 hedgerow with its objects in that bucket.
+    lance                A local dataset of blobs.
 
 Servers and clients share the cores that the script is given. Every delivered byte is hashed and compared, in every
 pass. Each case has one untimed pass, so reads are from the page cache. `cpu` is in seconds for each GB delivered,
 and includes what the servers would have spent idle. `crossed` is bytes between nodes for each byte delivered.
 
-It needs torch and `ss`, and nginx on PATH for that system. It uses only the public API, so any release can run it.
+Some cases run only if named: `import_command`; `subset4`, which shuffles a subset of one row in ten; `cold4`, which
+empties the page cache before each pass, and gives the disk's own rate too; `paused4`, in which a node stops for 3 s;
+and `enrich_minute`. On five nodes, a case that ends in `_dead` runs after one is killed.
+
+It needs torch and `ss`, and for the peers nginx, or weed and obstore, or pylance. Any release can run it.
 WORK must not exist.
 """
 
 import argparse
+import asyncio
 import contextlib
 import io
 import itertools
 import json
+import mmap
 import multiprocessing
 import os
 import random
 import re
 import shutil
+import signal
 import socket
 import ssl
 import struct
 import subprocess
 import sys
 import tarfile
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 from pathlib import Path
 
@@ -130,6 +142,9 @@ class Bench:
     def wants(self, case):
         return not self.options.cases or case + self.suffix in self.options.cases.split(",")
 
+    def names(self, case):
+        return bool(self.options.cases) and self.wants(case)
+
     def say(self, case, **figures):
         print(json.dumps({"system": self.options.system, "case": case + self.suffix, **figures}), flush=True)
 
@@ -175,15 +190,24 @@ class Bench:
         took, cpu = now() - began, self.cpu() - cpu
         crossed = sum(got - sent.get(key, 0) for key, got in self.crossed().items())
         cpu = {role: round(spent / size * 1e9, 2) for role, spent in sorted(cpu.items())}
-        p50, p99 = (round(it, 2) for it in np.percentile(waits, [50, 99]) * 1e3)
+        p50, p99, most = (round(it, 2) for it in np.percentile(waits, [50, 99, 100]) * 1e3)
         self.say(
-            case, mb_s=round(size / took / 1e6), clips_s=round(clips / took), p50_ms=p50, p99_ms=p99,
+            case, mb_s=round(size / took / 1e6), clips_s=round(clips / took), p50_ms=p50, p99_ms=p99, most_ms=most,
             client=cpu.pop("client", 0), servers=round(sum(cpu.values()), 2), cpu=cpu, crossed=round(crossed / size, 2),
             **extra(),
         )  # fmt: skip
 
     def time_loader(
-        self, case, dataset, *, workers=WORKERS, context="fork", expect=None, before=None, **options
+        self,
+        case,
+        dataset,
+        *,
+        workers=WORKERS,
+        context="fork",
+        expect=None,
+        before=None,
+        extra=dict,
+        **options,
     ):
         if not self.wants(case):
             return
@@ -198,7 +222,7 @@ class Bench:
                 before(next(epochs))
             return iter(loader)
 
-        self.time(case, one_pass, expect=expect or range(self.count))
+        self.time(case, one_pass, expect=expect or range(self.count), extra=extra)
         loader._iterator._shutdown_workers()
 
     def time_random(self, case, size, read):
@@ -317,14 +341,52 @@ def start_nginx(bench, tls=False):
     return port, str(home / "crt") if tls else None
 
 
+def start_seaweedfs(bench):
+    (home := bench.work / "weed").mkdir()
+    free = iter(free_ports(8))
+    ports = {
+        f"{role}.port{kind}": next(free)
+        for role in ("master", "volume", "filer", "s3")
+        for kind in ("", ".grpc")
+    }
+    flags = "-ip=127.0.0.1 -ip.bind=127.0.0.1 -s3 -s3.port.iceberg=0 -master.telemetry=false -volume.max=32"
+    flags += " -master.volumeSizeLimitMB=1024" + "".join(f" -{name}={port}" for name, port in ports.items())
+    user = {"name": "u", "credentials": [{"accessKey": "any", "secretKey": "any"}], "actions": ["Admin"]}
+    (home / "s3.json").write_text(json.dumps({"identities": [user]}))
+    bench.serve(
+        "bucket",
+        ports["s3.port"],
+        "weed",
+        "server",
+        f"-dir={home}",
+        f"-s3.config={home}/s3.json",
+        *flags.split(),
+    )
+    os.environ["AUDIO_BUCKET"] = f"http://127.0.0.1:{ports['s3.port']}"
+    shell = ["weed", "shell", f"-master=127.0.0.1:{ports['master.port']}.{ports['master.port.grpc']}"]
+    subprocess.run(shell, input=b"s3.bucket.create -name speech", capture_output=True, check=True, timeout=60)
+
+
 def command(*words):
     subprocess.run(
         [sys.executable, "-m", "hedgerow", *map(str, words)], check=True, stdout=subprocess.DEVNULL
     )
 
 
-def start_cluster(bench, count, tls):
+def start_cluster(bench, count, tls, in_bucket=False):
     folder = bench.work / "cluster"
+    if in_bucket:
+        from hedgerow.cluster.local import _create  # `cluster up` cannot name a bucket.
+
+        start_seaweedfs(bench)
+        folder.mkdir()
+        _create(folder, count, bench.options.cores, None, None)
+        with open(folder / "cluster.toml", "a") as file:
+            file.write(
+                f'\n[s3]\nendpoint = "{os.environ["AUDIO_BUCKET"]}"\nbucket = "speech"\nregion = "none"\n'
+            )
+        (keys := folder / "secrets/s3.toml").write_text('access_key_id = "any"\nsecret_access_key = "any"\n')
+        keys.chmod(0o600)
     bench.stack.callback(command, "cluster", "down", folder)
     command(
         "cluster",
@@ -361,7 +423,7 @@ def shuffled_share(pin, worker, workers, epoch):
     return scan_share(pin, worker, workers, epoch, shuffle=epoch)
 
 
-def enrich_worker(target, producer, batch_size, seconds_a_clip, results):
+def enrich_worker(target, trunk, producer, batch_size, seconds_a_clip, results):
     """A sleep stands for a GPU."""
     import hedgerow
 
@@ -374,24 +436,25 @@ def enrich_worker(target, producer, batch_size, seconds_a_clip, results):
         calls.append((began, now(), numbers, size))
         return {"id": rows["id"], "number": numbers}
 
-    hedgerow.connect(target).enrich(
-        "main", producer, ["number"], fn, columns=["payload"], batch_size=batch_size
-    )
-    results.put(calls)
+    store, began = hedgerow.connect(target), now()
+    store.enrich(trunk, producer, ["number"], fn, columns=["payload"], batch_size=batch_size)
+    results.put((calls, now() - began))
 
 
-def time_enrich(bench, target, case, workers, batch_size, seconds_a_clip):
+def time_enrich(bench, target, case, workers, batch_size, seconds_a_clip, trunk="main"):
     import hedgerow
 
-    context, producer, runs = multiprocessing.get_context("fork"), case.replace("_", "-"), []
+    context, producer, runs, spans = multiprocessing.get_context("fork"), case.replace("_", "-"), [], []
 
     def one_pass():
         results = context.Queue()
-        args = target, producer, batch_size, seconds_a_clip, results
+        args = target, trunk, producer, batch_size, seconds_a_clip, results
         crew = [context.Process(target=enrich_worker, args=args) for _ in range(workers)]
         for each in crew:
             each.start()
-        runs.extend(results.get() for _ in crew)
+        for calls, seconds in (results.get() for _ in crew):
+            runs.append(calls)
+            spans.append(seconds)
         for each in crew:
             each.join()
         yield (
@@ -400,16 +463,16 @@ def time_enrich(bench, target, case, workers, batch_size, seconds_a_clip):
         )
 
     def idle():
-        """From the end of one call of `fn` to the start of the next."""
+        """Of the whole call of `enrich`. A gap is from the end of one call of `fn` to the start of the next."""
         gaps = [b[0] - a[1] for calls in runs for a, b in itertools.pairwise(calls)] or [0]
-        span = sum(calls[-1][1] - calls[0][0] for calls in runs if calls)
-        found = hedgerow.connect(target).snapshot("main").scan(["id", f"{producer}/number"]).read_all()
+        busy = sum(call[1] - call[0] for calls in runs for call in calls)
+        found = hedgerow.connect(target).snapshot(trunk).scan(["id", f"{producer}/number"]).read_all()
         assert [int(id[:7]) for id in found["id"].to_pylist()] == found.column(1).to_pylist()
         p50, p99 = (round(it, 1) for it in np.percentile(gaps, [50, 99]) * 1e3)
         return {
             "gap_p50_ms": p50,
             "gap_p99_ms": p99,
-            "idle": round(sum(gaps) / span, 3),
+            "idle": round(1 - busy / sum(spans), 3),
             "batches": sum(map(len, runs)),
         }
 
@@ -460,12 +523,66 @@ def read_hedgerow(bench, pin):
         )
 
 
+def time_named_reads(bench, store, pin):
+    from hedgerow.torch import Batches
+
+    def time_batches(case, source, before=lambda epoch: None, **options):
+        if bench.names(case):
+            batches = Batches(source, COLUMNS, batch_size=BATCH)
+            begin = lambda epoch: (before(epoch), batches.seek(epoch))  # noqa: E731
+            bench.time_loader(case, batches, collate_fn=check_columns, before=begin, **options)
+
+    def stop_a_node(epoch):
+        if epoch == 1:
+            for seconds, number in (0.2, signal.SIGSTOP), (3.2, signal.SIGCONT):
+                timers.append(threading.Timer(seconds, signal_node, (bench, "node4", number)))
+                timers[-1].start()
+
+    if bench.names("subset4"):
+        time_batches("subset4", store.pin("run", "german", where="lang == 'de'"), expect=bench.germans())
+    files = [it for it in bench.work.glob("**/objects/*/*") if it.is_file()]
+    time_batches("cold4", pin, lambda _: uncache(files), extra=lambda: {"disk_mb_s": disk_rate(files)})
+    timers = []
+    time_batches("paused4", pin, stop_a_node)
+    for timer in timers:
+        timer.join()
+        time.sleep(2)
+
+
+def signal_node(bench, name, number):
+    for pid in [pid for pid, (node, _) in bench.servers.items() if node == name]:
+        os.kill(pid, number)
+
+
+def uncache(files):
+    for path in files:
+        with contextlib.suppress(FileNotFoundError), open(path) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def disk_rate(files):
+    """MB/s for whole files, 16 at once, past the page cache."""
+
+    def read(path):
+        with contextlib.suppress(FileNotFoundError), open(os.open(path, os.O_DIRECT), "rb", 0) as file:
+            if not hasattr(own, "room"):
+                own.room = mmap.mmap(-1, 8 << 20)
+            return file.readinto(own.room)
+        return 0
+
+    own, began = threading.local(), now()
+    with ThreadPoolExecutor(16) as pool:
+        return round(sum(pool.map(read, files * 3)) / (now() - began) / 1e6)
+
+
 def fill_hedgerow(bench):
     import hedgerow
 
     count, *flags = bench.options.system.split("-")
     target = (
-        str(bench.work / "store") if count == "folder" else start_cluster(bench, int(count), "tls" in flags)
+        str(bench.work / "store")
+        if count == "folder"
+        else start_cluster(bench, int(count), "tls" in flags, "s3" in flags)
     )
     store = hedgerow.connect(target)
     bench.time_writes("import", store.create_branch("main").import_rows)
@@ -482,7 +599,7 @@ def time_command(bench, case, numbers, *words):
 
 def run_hedgerow(bench):
     store, target = fill_hedgerow(bench)
-    if bench.options.cases and bench.wants("import_command"):  # Only by name, since it doubles the disk.
+    if bench.names("import_command"):
         write_files(files := bench.work / "files", others := range(bench.count, 2 * bench.count))
         time_command(bench, "import_command", others, files, "--into", "files", "--store", target)
         assert (
@@ -496,20 +613,27 @@ def run_hedgerow(bench):
             "idle", cores=round(sum(v for k, v in (bench.cpu() - before).items() if k != "client") / 2, 2)
         )
     read_hedgerow(bench, pin := store.pin("main", "run"))
+    time_named_reads(bench, store, pin)
+    if bench.names("enrich_minute"):  # The same clips under more ids, which store no more audio.
+        branch, tables = store.create_branch("long"), bench.tables(2000)
+        for copy, table in itertools.product(range(120_000 // bench.count), tables):
+            branch.import_rows(
+                table.set_column(0, "id", [[f"{id}-{copy}" for id in table["id"].to_pylist()]])
+            )
+        time_enrich(bench, target, "enrich_minute", 1, 64, 0.0005, "long")
     time_enrich(bench, target, "enrich1", 1, 1024, 0)
     time_enrich(bench, target, "enrich4", 4, 1024, 0)
     time_enrich(bench, target, "enrich1_gpu", 1, 64, 0.0005)
     time_enrich(bench, target, "enrich4_gpu", 4, 64, 0.0005)
     if bench.options.system.split("-")[0] == "5":
-        for pid in [pid for pid, (node, _) in bench.servers.items() if node == "node5"]:
-            os.kill(pid, 9)
+        signal_node(bench, "node5", signal.SIGKILL)
         time.sleep(3)
         bench.options.cases = bench.options.cases or "scan4_dead,batches4_dead,take1_dead,take256_dead"
         bench.suffix = "_dead"
         read_hedgerow(bench, pin)
 
 
-# nginx
+# Peers
 
 
 def each_batch(read, count, *share):
@@ -557,11 +681,82 @@ def run_nginx(bench):
     read_raw(bench, partial(get_ranges, *start_nginx(bench, bench.options.system.endswith("tls")), places))
 
 
+@cache
+def bucket(pid):
+    from obstore.store import S3Store
+
+    options = {
+        "endpoint": os.environ["AUDIO_BUCKET"],
+        "access_key_id": "any",
+        "secret_access_key": "any",
+        "region": "none",
+    }
+    return S3Store("speech", client_options={"allow_http": True}, **options), asyncio.new_event_loop()
+
+
+def at_once(call, items):
+    """`call(store, item)` for each, 16 at a time."""
+    (store, loop), slots = bucket(os.getpid()), asyncio.Semaphore(16)
+
+    async def one(item):
+        async with slots:
+            return await call(store, item)
+
+    async def run():
+        return await asyncio.gather(*map(one, items))
+
+    return loop.run_until_complete(run())
+
+
+def put_clips(table):
+    at_once(lambda store, row: store.put_async(row["id"], row["payload"]), table.to_pylist())
+
+
+def get_clips(numbers):
+    async def get(store, id):
+        return memoryview(await (await store.get_async(id)).bytes_async())
+
+    return check(ids := list(map(name_of, numbers)), at_once(get, ids))
+
+
+def run_seaweedfs(bench):
+    start_seaweedfs(bench)
+    bench.time_writes("import", put_clips)
+    read_raw(bench, get_clips)
+
+
+@cache
+def open_lance(path, pid):
+    import lance
+
+    return lance.dataset(path)
+
+
+def take_blobs(path, numbers):
+    dataset = open_lance(path, os.getpid())
+    blobs = dataset.read_blobs("payload", indices=numbers, preserve_order=True)
+    return check(dataset.take(numbers, ["id"])["id"].to_pylist(), [blob for _, blob in blobs])
+
+
+def run_lance(bench):
+    import lance
+
+    def write(table):
+        field = pa.field("payload", pa.large_binary(), metadata={"lance-encoding:blob": "true"})
+        lance.write_dataset(
+            table.cast(table.schema.set(1, field)), path, mode="append", data_storage_version="2.1"
+        )
+
+    path = str(bench.work / "lance")
+    bench.time_writes("import", write)
+    read_raw(bench, partial(take_blobs, path))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("work", type=Path)
     parser.add_argument("system")
-    parser.add_argument("--cases", help="by default all but import_command")
+    parser.add_argument("--cases", help="by default all that need not be named")
     parser.add_argument("--clips", type=int, default=8000)
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--cores", type=int, default=1, help="of each hedgerow node")
@@ -574,7 +769,8 @@ def main():
         np.save(
             os.environ["AUDIO_SUMS"], np.array([xxh3(clip(number)) for number in range(count)], np.uint64)
         )
-        (run_nginx if bench.options.system.startswith("nginx") else run_hedgerow)(bench)
+        peers = {"nginx": run_nginx, "seaweedfs": run_seaweedfs, "lance": run_lance}
+        peers.get(bench.options.system.split("-")[0], run_hedgerow)(bench)
 
 
 if __name__ == "__main__":
