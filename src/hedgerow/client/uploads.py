@@ -20,7 +20,7 @@ from hedgerow.service.messages import ImportRows
 from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
 from hedgerow.util.threads import Pool
 
-PARTS_AT_ONCE = 8
+PARTS_AT_ONCE = 4
 _HASHING_THREADS = 4
 _RENEW_SECONDS = 2.0
 _MOST_ROUNDS = 8
