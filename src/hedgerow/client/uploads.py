@@ -45,7 +45,7 @@ def as_part(chunks: Iterable[memoryview]) -> pa.Table:
     listed = list(chunks)
     bounds = np.array([0, *accumulate(map(len, listed))], np.int64)
     joined = np.concatenate(
-        [np.frombuffer(it, np.uint8) for it in [b"", *listed]]
+        [np.frombuffer(it, np.uint8) for it in listed or [memoryview(b"")]]
     )  # Without the interpreter lock.
     buffers = [None, pa.py_buffer(bounds), pa.py_buffer(joined)]
     return pa.table({"chunk": pa.Array.from_buffers(pa.large_binary(), len(listed), buffers)})

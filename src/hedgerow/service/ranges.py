@@ -67,7 +67,8 @@ def planned_bytes(planned: pa.Table) -> I64:
     bounds = payloads.offsets(plans)
     records = np.frombuffer(plans.buffers()[2], np.uint8)[bounds[0] : bounds[-1]].reshape(-1, step)
     sizes = records[:, _SIZE_IN_TERMS].copy().view("<u4")
-    return np.diff(np.append(0, sizes.cumsum(dtype=np.int64))[(bounds - bounds[0]) // step])
+    found: I64 = np.diff(np.append(0, sizes.cumsum(dtype=np.int64))[(bounds - bounds[0]) // step])
+    return found
 
 
 class Misdirected(NamedTuple):
