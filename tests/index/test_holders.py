@@ -103,6 +103,28 @@ def test_a_busy_front_wakes_no_other_holder_while_all_shares_are_slow(simulate, 
     simulate(story)
 
 
+@pytest.mark.parametrize("was_busy", [False, True])
+def test_a_busy_front_returns_to_the_first_holders_as_soon_as_a_stall_of_all_ends(
+    simulate, monkeypatch, was_busy
+):
+    async def story(network):
+        if was_busy:
+            keep_a_beat(monkeypatch)
+        working = asyncio.create_task(network.work([network.front(), network.front()] * 3, 40))
+        await asyncio.sleep(0.5)
+        firsts = {it.holders[0] for it in network.map.index}
+        network.delays = dict.fromkeys(firsts, 0.6 if was_busy else 0.2)
+        await asyncio.sleep(0.6)
+        network.delays.clear()
+        keep_a_beat(monkeypatch)
+        await asyncio.sleep(1)
+        before = len(network.log)
+        await working
+        assert {name for name in network.servers if network.holding(name).feed.wanted > before} == firsts
+
+    simulate(story)
+
+
 def test_a_batch_outlives_an_asker_and_fails_for_all(simulate, monkeypatch):
     async def story(network):
         keep_a_beat(monkeypatch)

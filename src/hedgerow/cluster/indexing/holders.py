@@ -39,6 +39,21 @@ class Ask(NamedTuple, Generic[Request]):
     """The request for a shard that has heard no announcement."""
 
 
+class _Together:
+    """Calls that went to different shares at one time. What delays most of them is the fault of no holder."""
+
+    def __init__(self, count: int) -> None:
+        self._others, self._seconds = count - 1, list[float]()
+
+    def common(self, seconds: float | None) -> float:
+        """Note that one has ended, or with None failed. Returns how long the median other took, or has so far."""
+        if seconds is None or self._others <= 0:
+            self._others -= 1
+            return 0
+        self._seconds.append(seconds)
+        return self._seconds[min((self._others - 1) // 2, len(self._seconds) - 1)]
+
+
 class Holders:
     """Every write waits for one holder of every part, so a slow machine would set the pace of the whole cluster."""
 
@@ -71,9 +86,9 @@ class Holders:
         if not asks:
             return []
         began, orders = self._now(), [self.in_order(each.part, beat_seconds) for each in asks]
-        patience = _HEDGE_SECONDS + beat_seconds
+        patience, together = _HEDGE_SECONDS + beat_seconds, _Together(len(asks))
         calls = [
-            self._start(method, nodes[0], each, beat_seconds)
+            self._start(method, nodes[0], each, beat_seconds, together)
             for nodes, each in zip(orders, asks, strict=True)
         ]
         try:
@@ -91,7 +106,12 @@ class Holders:
             abandon(calls)
 
     def _start(
-        self, method: Frequent[Request, Answer], node: Node, ask: Ask[Request], beat_seconds: float = 0
+        self,
+        method: Frequent[Request, Answer],
+        node: Node,
+        ask: Ask[Request],
+        beat_seconds: float = 0,
+        together: _Together | None = None,
     ) -> asyncio.Future[bytes]:
         try:
             call = method.start(self._peers, node, ask.request_for(node))
@@ -99,7 +119,7 @@ class Holders:
             call = asyncio.get_running_loop().create_future()
             call.set_exception(error)
         self._delays[node.name].begin(began := self._now())
-        call.add_done_callback(partial(self._note, node, began, beat_seconds))
+        call.add_done_callback(partial(self._note, node, began, beat_seconds, together))
         return call
 
     async def _race(
@@ -138,18 +158,28 @@ class Holders:
             return seconds
         return math.inf if self._peers.is_suspect(node, "index") else max(seconds, _HEDGE_SECONDS)
 
-    def _note(self, node: Node, began: float, beat_seconds: float, call: asyncio.Future[bytes]) -> None:
+    def _note(
+        self,
+        node: Node,
+        began: float,
+        beat_seconds: float,
+        together: _Together | None,
+        call: asyncio.Future[bytes],
+    ) -> None:
         now, failure = self._now(), None if call.cancelled() else call.exception()
         seconds = _FAILURE_SECONDS if failure and not isinstance(failure, Absent) else now - began
-        self._delays[node.name].end(now, seconds, is_peak=True)
+        common = together.common(None if failure else seconds) if together else 0
+        self._delays[node.name].end(now, seconds - common if beat_seconds else seconds, is_peak=True)
         if not (failure or call.cancelled()):
             self._latest[node.name] = seconds
-            seconds -= self._common_seconds(node, now) if beat_seconds and seconds > _SLOW_SECONDS else 0
+            if beat_seconds and seconds > _SLOW_SECONDS:
+                common = max(common, self._common_seconds(node, now))
+        seconds -= common
         if seconds <= _SLOW_SECONDS + _SLOW_BEATS * beat_seconds:
             self._slow_since.pop(node.name, None)
             return
         is_one_stall = began < self._slow_since.setdefault(node.name, now)
-        if not (beat_seconds and is_one_stall and seconds < _HEDGE_SECONDS + beat_seconds):
+        if beat_seconds and not (is_one_stall and seconds < _HEDGE_SECONDS + beat_seconds):
             self._shunned_until[node.name] = now + _SHUNNED_SECONDS
 
     def _common_seconds(self, node: Node, now: float) -> float:
