@@ -4,7 +4,7 @@ Each folder imports only from those below it, which `.importlinter` checks.
 
     cli                         the `hedgerow` command
     cluster                     a node's processes, and how they reach each other
-    corpus, torch, bench        files in and out, PyTorch datasets, and the benchmark
+    corpus, torch, ray, bench   files in and out, PyTorch and Ray datasets, and the benchmark
     client                      `Store`, `Branch` and `Snapshot`
     service                     the requests that a store serves, and their handlers
     backup, collect, enrich     backups, the garbage collector, and the rules of enrichment

@@ -59,7 +59,10 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
 @click.option("--producer", required=True, help="Who the keys are from, with a version: pitch@2.")
 @click.option("--keys", required=True, multiple=True, callback=_names, help="What fn computes: f0,voiced.")
 @click.option(
-    "--fn", required=True, metavar="MODULE:FUNCTION", help="From a table of rows to one of id and keys."
+    "--fn",
+    required=True,
+    metavar="MODULE:FUNCTION",
+    help="From a table of rows to one of id and keys, or a class whose instances are that.",
 )
 @click.option("--columns", multiple=True, callback=_names, help="What fn is given. Default: no attached key.")
 @click.option("--types", multiple=True, callback=_names, help="Of the keys: f0=float32,codes=list<int16>.")

@@ -26,6 +26,8 @@ def as_column(column: Any) -> Any:
     """Arrow would cut NumPy's strings at a NUL, and take one text's letters, or the addresses of Polars' objects."""
     if isinstance(column, loaded("pandas.arrays", "NumpyExtensionArray")) and column.dtype.kind in "SU":
         column = column.to_numpy()
+    if type(column) is np.ndarray and column.ndim == 2 and column.dtype.kind in "biuf" and column.shape[1]:
+        return pa.FixedSizeListArray.from_arrays(pa.array(column.ravel()), column.shape[1])
     if is_padded(getattr(column, "dtype", None)):
         return pa.array(as_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
     if isinstance(column, str) or _is_bytes(column):

@@ -320,7 +320,7 @@ class Store:
         trunk: str,
         producer: str,
         keys: Sequence[str],
-        fn: Callable[[pa.Table], Any],
+        fn: Callable[[pa.Table], Any] | type,
         columns: Sequence[str] | None = None,
         *,
         where: "Where | None" = None,
@@ -418,11 +418,18 @@ class Branch:
         replace: bool = False,
         op_id: str | None = None,
         *,
+        keep_existing: bool = False,
         message: str | None = None,
     ) -> Commit:
-        """Attach each column but `id` as a key. With `replace`, a different value supersedes the old one."""
+        """Attach each column but `id` as a key.
+
+        A value that differs from the branch's supersedes it with `replace`, and is suppressed with `keep_existing`.
+        """
         policy: Literal["attach", "replace"] = "replace" if _flag("replace", replace) else "attach"
-        return self._write(messages.Attach(self.name, producer, policy, **signed(op_id, message)), data)
+        if (keeps := _flag("keep_existing", keep_existing)) and replace:
+            raise InvalidInput("attach takes replace or keep_existing, but not both")
+        request = messages.Attach(self.name, producer, policy, keeps_existing=keeps, **signed(op_id, message))
+        return self._write(request, data)
 
     def remove(
         self,

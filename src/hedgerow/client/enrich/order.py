@@ -36,7 +36,7 @@ class Order:
     trunk: str
     producer: str
     keys: Sequence[str]
-    fn: Callable[[pa.Table], Any]
+    fn: Callable[..., Any]
     columns: Sequence[str] | None
     where: "Where | None"
     batch_size: int
@@ -76,6 +76,13 @@ class Order:
             raise InvalidInput(
                 f"batch_bytes must be 1 to {limits.MAX_WRITE_BYTES // 2:,}, not {self.batch_bytes!r}"
             )
+
+    def make_fn(self) -> Callable[[pa.Table], Any]:
+        """Of a class, a new instance, which may load a model."""
+        made: object = self.fn() if isinstance(self.fn, type) else self.fn
+        if not callable(made):
+            raise InvalidInput(f"fn is the class {self.fn!r:.80}, which has no __call__")
+        return made
 
     @cached_property
     def filter(self) -> Filter | None:

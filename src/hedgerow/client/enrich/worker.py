@@ -122,8 +122,9 @@ class _Worker:
         self._stops = self._session.call(protocol.GetStops(job))
         self._suspect: I64 | None = None
         """The batch in which `fn` began to fail, if it has not worked since."""
+        fn = order.make_fn()
         self._computer = Computer(
-            lambda rows: key_types.with_own_integers(order.fn(rows), order.key_types),
+            lambda rows: key_types.with_own_integers(fn(rows), order.key_types),
             job.keys,
             self._managed,
             self._stops,

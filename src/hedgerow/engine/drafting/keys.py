@@ -80,6 +80,8 @@ class Offer(NamedTuple):
 
     In a copied detach, where it is made again if no value stands.
     """
+    yields: bool = False
+    """Whether an attach that meets another value is suppressed, and not refused."""
 
 
 async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Policy) -> Mask:
@@ -289,7 +291,12 @@ class _Join:
             follows_detach[at] = ~(restores[at] & (is_loose | (not values.type_name(theirs.values.type))))
             restores &= follows_detach
         if policy == "attach":
-            self._refuse(np.flatnonzero(left & stays & ~self.equal), "differs")
+            differs = left & stays & ~self.equal
+            if self.offer.yields:
+                self.suppressed |= differs
+                self.draft.counts.suppressed += _count(differs)
+            else:
+                self._refuse(np.flatnonzero(differs), "differs")
             self._refuse(np.flatnonzero(restores), "removed")
             stays |= restores
         self.draft.supersede(self.offer.producer, only_if=restores.any())

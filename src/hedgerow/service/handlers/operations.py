@@ -138,6 +138,7 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
             request.read_at,
             request.inputs,
             request.tested,
+            request.keeps_existing,
         )
 
     intent = intent_of(permit, request, intake.digest, intake.former_digest, _produced(request, intake))
