@@ -98,6 +98,16 @@ def command(*words, **options):
     return subprocess.run(words, check=True, stdout=subprocess.PIPE, **options).stdout
 
 
+def start_cycles(rate, *options, env):
+    """It returns once they have run for a while."""
+    own = "--rate", rate, "--seconds", 30, "--check-fraction", 0.0001, "--twist-share", 0, "--json"
+    words = [sys.executable, "-m", "hedgerow", "bench", *map(str, (*options, *own))]
+    running = subprocess.Popen(words, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    next(line for line in running.stderr if "Warming up" in line)
+    time.sleep(6)
+    return running
+
+
 def lose_power(folder, nodes):
     """Returns the emptied machines, which had the old op ids too. The others' files leave the page cache."""
     map = local.current_map(folder)
@@ -144,7 +154,10 @@ def main():
 @click.option(
     "--check", is_flag=True, help="Leave the emptied machines to be refilled, and end with `check`."
 )
-def run_locally(folder, nodes, sizes, quiet_seconds, check):
+@click.option(
+    "--rate", default=0, help="Cycles a second that are offered before, through and after the fault."
+)
+def run_locally(folder, nodes, sizes, quiet_seconds, check, rate):
     try:
         for rows in sizes:
             command("cluster", "up", folder, "--nodes", nodes, "--cores", 1)
@@ -156,12 +169,18 @@ def run_locally(folder, nodes, sizes, quiet_seconds, check):
             calls = Calls(cluster["url"], cluster["token"], f"bench/base/b-ordered-0-at-{rows}")
             time.sleep(quiet_seconds)
             calls.wait_until_whole(nodes)
+            cycles = start_cycles(rate, *store, *load[:4], *load[5:], env=env) if rate else None
             victims = lose_power(folder, cluster["nodes"])
             with ThreadPoolExecutor(1) as pool:
                 began, resumed = time.time(), pool.submit(calls.resumed)
                 command("cluster", "up", folder)
                 pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
             print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
+            if cycles:
+                report = json.loads(cycles.communicate()[0])
+                print(
+                    f"{len(report['problems'])} wrong; each second: {report['figures']['answers_each_second']}"
+                )
             settle(folder, cluster["nodes"], puts_back=not check)
         if check:
             calls.wait_until_whole(nodes)

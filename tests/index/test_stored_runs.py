@@ -174,9 +174,7 @@ def test_an_emptied_holder_leaves_all_to_whole_ones_until_it_has_its_copy(simula
 
 
 @pytest.mark.parametrize("emptied", [2, 3])
-def test_repair_is_held_up_only_while_a_share_without_a_holder_fetches_its_tags(
-    simulate, monkeypatch, emptied
-):
+def test_repair_is_held_up_only_until_a_share_has_one_copy_again(simulate, monkeypatch, emptied):
     async def story(network):
         await fill(network, 200, rows=100)
         monkeypatch.setattr(copying, "_SHARED_BYTES", 1)

@@ -13,7 +13,7 @@ from itertools import repeat, takewhile
 from pathlib import Path
 
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of
-from hedgerow.cluster.indexing.downloads import PARTS_AT_ONCE, Download, Lanes
+from hedgerow.cluster.indexing.downloads import OF_OTHERS, PARTS_AT_ONCE, Download, Lanes
 from hedgerow.cluster.indexing.fellows import Fellows
 from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
@@ -32,8 +32,8 @@ _BACKGROUND_READS = 4
 _SHARED_BYTES = 32 << 20
 """A holder that lacks so much shares the work with its `Fellows`."""
 _DEALING_SECONDS = 0.5
-_PRESSING_SECONDS = 15
-"""Repair is held up for this long at most."""
+_PRESSING_SECONDS = 15.0
+"""A holder holds up repair for this long at most, in all."""
 _PAUSE_SECONDS, _PATIENCE_SECONDS = 1, 60
 """If no object can be read for this long, the runs with gaps are computed from the log."""
 
@@ -47,7 +47,7 @@ class Copier:
         self._tries, self._faults = Counter[str](), Counter[str]()
         self._lanes = Lanes()
         self._fellows = fellows
-        self._lacks_hot_parts = False
+        self._lacks_own_slots, self._pressing_seconds = False, _PRESSING_SECONDS
         self._sharing: asyncio.Task[None] | None = None
         self._stops = self._copies = 0
         self._filling: list[asyncio.Task[None]] = []
@@ -67,7 +67,7 @@ class Copier:
         downloads = [Download(self._catalog, it, self._folder, self._lanes) for it in await self._wanted()]
         self._copies += 1
         if sum(it.stored.size_bytes for it in downloads) >= _SHARED_BYTES and not self._sharing:
-            self._lacks_hot_parts = True
+            self._lacks_own_slots = True
             self._sharing = spawn(self._share_the_work(max(extent_of(it.stored).last for it in downloads)))
         try:
             are_open = await map_limited(self._open, downloads)
@@ -123,14 +123,12 @@ class Copier:
         return wanted
 
     async def _share_the_work(self, last: int) -> None:
-        """While no holder can answer, they have the links to themselves."""
-        now = asyncio.get_running_loop().time
-        began = now()
+        """Until the holders together have one copy, and so answer at full speed, they have the links to themselves."""
         try:
             while self._downloads or self._copies:
                 await self._fellows.deal(last)
-                is_pressed = self._lacks_hot_parts and not self._fellows.has_whole_one
-                if is_pressed and now() < began + _PRESSING_SECONDS:
+                if self._lacks_own_slots and not self._fellows.has_whole_one and self._pressing_seconds > 0:
+                    self._pressing_seconds -= _DEALING_SECONDS
                     spawn(self._fellows.hold_up_repair())
                 await asyncio.sleep(_DEALING_SECONDS)
         finally:
@@ -177,10 +175,8 @@ class Copier:
                 own = self._fellows.own
                 ranks = {it: it.ranks(own) for it in downloads}
                 rank = min(ranks[it][part] for it, part in left)
-                due, self._lacks_hot_parts = (
-                    [(it, part) for it, part in left if ranks[it][part] == rank],
-                    not rank,
-                )
+                due = [(it, part) for it, part in left if ranks[it][part] == rank]
+                self._lacks_own_slots = rank < OF_OTHERS
                 await map_limited(partial(take, own, rank), due, _BACKGROUND_READS if rank else PARTS_AT_ONCE)
                 hot_seconds = hot_seconds if rank else now() - began
             logger.info(

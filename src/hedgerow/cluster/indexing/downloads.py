@@ -22,6 +22,8 @@ from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.util.tasks import spawn
 
 _HOT = "tags", "spilled_tags", "coverage"
+OF_OTHERS = 2
+"""The first rank of the parts that have only other holders' slots."""
 _GAP_BLOCKS = 2
 """To read so few more costs less than another read."""
 _DENSE_FRACTION = 1 / 20
@@ -83,12 +85,12 @@ class Download:
 
         A large search reads hot parts all over, whatever it finds. Each stretch of a run is in the order of its slots.
         """
-        ranks, all_slots = np.full(self.stored.part_count, 3), members(self.run.slots)
+        ranks, all_slots = np.full(self.stored.part_count, OF_OTHERS + 1), members(self.run.slots)
         for at, (start, stop) in enumerate(pairwise(self.run.parts)):
             edges = np.linspace(start, stop, len(all_slots) + 1).astype(int).tolist()
             for slot, (first, end) in zip(all_slots, pairwise(edges), strict=True):
                 parts = np.unique(_blocks(first, end) // index_runs.PART_BLOCKS)
-                rank = 2 * (not slots >> slot & 1) + (self.run.parts._fields[at] not in _HOT)
+                rank = OF_OTHERS * (not slots >> slot & 1) + (self.run.parts._fields[at] not in _HOT)
                 ranks[parts] = np.minimum(ranks[parts], rank)
         return [int(it) for it in ranks]
 

@@ -2,7 +2,7 @@
 
 All writes wait for the index. The work is the same in either order, so repair ends little later.
 But a refill does not give way while the cluster can take no further failure. It pauses only for the few seconds in
-which a share of the index that has no holder left fetches its tags, since both read from the same few machines.
+which a share of the index that has no holder left gets one copy back, since both read from the same few machines.
 """
 
 import asyncio
