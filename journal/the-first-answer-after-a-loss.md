@@ -1,0 +1,48 @@
+# The first answer after a share is lost
+
+**Problem.** Thirteen machines with 980 million rows were killed, and six came back empty, with all holders of two shares of the index. A branch worked after 10.5 s, **a look-up after 39.6 and a write after 42.7.**
+[The runs were objects](runs-as-objects.md), and a holder answered from ranges of them. Yet the pause grew with the rows: on one machine it was 5 s at 20 million, and 12 at 200.
+
+## The limits
+
+A write of 10,000 ids seeks 2,500 in each of a share's 20 runs or so. That is 50,000 lines of 64 bytes, among 0.8 GB of tags. With six fragments of 13 gone, a line costs 3.8 reads on average.
+
+| a holder of that share | moves | takes, by arithmetic |
+| --- | --- | --- |
+| Copies all | 3.4 GB | 11 s at a link's 300 MB/s |
+| Reads each line's block | 1.5 GB in 190,000 reads | Longer than all the tags |
+| Reads only the lines, by a new call | 12 MB, but 0.8 GB of pages from cold disks | As long as all the tags, below several billion rows |
+| Copies the tags | 0.8 GB | 2.7 s, or 5 at what one process decodes |
+| **Copies a third of the tags** | 0.3 GB | 1.7 s |
+| Copies a thirteenth, with all machines | 0.06 GB | 1.1 s, since seven links give both shares |
+
+So no design is quite level for a large write, but three holders come close to what all machines could do.
+
+## What the profiles showed
+
+- **Repair had the links.** Six keepers had up to 770 MB of objects in flight, and a holder 32. The seven sources sent 200 MB/s each, and a holder got about 20 of them for its first 12 s.
+- **The background starved.** It gave way to any search for up to a second a read, and the look-up waited for the write's blocks, in one queue.
+- **A scattered read took about twelve calls in four rounds,** since it asked the empty machines first, and again when it went round them. The look-up alone filled half of a loop for 8 s.
+- **One process decodes about 170 MB/s there:** 6 ms a megabyte under the interpreter's lock, much of it for fresh pages.
+- Two holders of three idled, and after 15 s fetched the same bytes.
+
+We had guessed at hedged reads and at cold runs on the surviving holders. Neither showed.
+
+## The design
+
+1. **Repair pauses** while a share has no whole copy, until the holders have one among them. A holder asks for 15 s at most in its life, and no step of repair waits over 20.
+2. **Whole parts and scattered blocks queue apart,** and the background has a queue of its own. A part is read whole once all searches together have needed a twentieth of it.
+3. **The holders deal the share's slots among them,** twice a second, by who answers. Each fetches its own tags, then its own entries, and then the rest. It passes the others' claims on, and joins the answers.
+   A whole holder, if there is one, gets them all. Any holder can answer for any slot, so a wrong deal costs only time. This replaced the turns.
+4. **A reader goes round a machine** that has lacked eight fragments more than it should, for 2 s. Scans and look-ups of rows gain by that too.
+
+The warden could have divided the lost share in the map instead. That needs no passing on, but it takes seconds to notice, new shards read the tail again, and all is copied twice.
+
+## Measured
+
+MEASURED
+
+## Holders that cannot call out
+
+They answered the warden, so only 30 rounds without progress replaced them, and writes waited for 34 s. Now the warden asks a holder that stands still to read the map, and counts it as silent if it says that it cannot.
+In the simulator writes wait under 5 s. Fewer rounds for all who stand still would have replaced holders that were only starting.
