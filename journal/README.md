@@ -64,7 +64,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 | [values-by-address](values-by-address.md) | Values lie on disk by producer and address. It replaces the values of index-layout and guides-to-runs. | Stands |
 | [an-index-that-starts-at-any-age](an-index-that-starts-at-any-age.md) | A run keeps only its newest checkpoints and holders. | Stands |
-| [runs-as-objects](runs-as-objects.md) | The index's runs are stored as objects, and searched before they are copied. | Stands |
+| [runs-as-objects](runs-as-objects.md) | The index's runs are stored as objects, and searched before they are copied. | In part: holders no longer copy in turn. |
+| [the-first-answer-after-a-loss](the-first-answer-after-a-loss.md) | Emptied holders deal a share's slots among them, and repair pauses until they have one copy. | Stands |
 | [the-index-by-rounds](the-index-by-rounds.md) | A busy front sends each share one message a round, and keeps to its first holder. | Stands |
 | [a-share-for-op-ids](a-share-for-op-ids.md) | Archived op ids have a share of the index to themselves. | Stands |
 | [standbys-build-their-own-runs](standbys-build-their-own-runs.md) | A standby appends claims unhashed, and writes its own runs. To copy them costs as much, and wire. | Stands |

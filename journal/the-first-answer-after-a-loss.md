@@ -40,7 +40,12 @@ The warden could have divided the lost share in the map instead. That needs no p
 
 ## Measured
 
-MEASURED
+`benchmarks/index_recovery.py local --rows 200000000`, on a quiet machine of 32 cores with one disk, in turn. Seconds from the start:
+
+| | branch | look-up of 500 | write and merge |
+| --- | --- | --- | --- |
+| Before | 3.1, 3.5, 3.7 | 11.3, 10.5, 14.2 | 12.4, 11.6, 16.5 |
+| All four changes | 2.9, 3.5, 3.0 | 5.9, 7.1, 5.8 | 6.2, 7.4, 6.3 |
 
 ## Holders that cannot call out
 
