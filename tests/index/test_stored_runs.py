@@ -181,9 +181,8 @@ def test_repair_is_held_up_only_until_a_share_has_one_copy_again(simulate, monke
         network.shelf.catalog.objects.seconds = 0.3
         empty(network, holders := network.map.index[0].holders[:emptied])
         network.boot(*holders)
-        while (
-            holders[0] not in network.servers or network.holding(holders[0]).position < len(network.log) * 0.6
-        ):
+        await asyncio.sleep(0.1)
+        while min(network.holding(it).position for it in holders) < len(network.log) * 0.8:
             await asyncio.sleep(0.1)
         asked = network.sent["make_way"]
         await asyncio.sleep(60)
