@@ -46,3 +46,9 @@ The journal on the failed run's disks has exactly 7 `retired/` keys, which the n
 In that run a `gc()` that began among the restarts had no answer when the load ended, a minute later.
 
 **The token in the metrics.** A front's counts have a longer key, and nothing else on its path changed but one more header. On a busy core, counting a request took 1.48 µs instead of 1.32 to 1.43, and 3.0 in one disturbed run of three. Parsing a head that is not cached took 10.7 µs instead of 7.3.
+The main job is level. Three alternate runs on a quiet machine of 32 cores, by `bench --lean --nodes 5 --cores 2 --processes 3 --saturate 500 --seconds 8`, with the strict records too:
+
+| | servers' CPU a cycle, ms | cycles a second |
+| --- | --- | --- |
+| Before | 23.4, 17.1, 16.5 | 799, 997, 1,017 |
+| After | 16.5, 16.4, 16.6 | 1,041, 1,040, 1,001 |
