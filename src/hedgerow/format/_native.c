@@ -321,36 +321,51 @@ static PyObject *unsqueeze(PyObject *self, PyObject *args) {
     return packed;
 }
 
-static inline u64 word_in(const Py_buffer *column, size_t i) { return u64_at((u8 *)column->buf + i * column->strides[0]); }
+typedef struct { const u8 *first; Py_ssize_t step; } Column;
+static inline Column column_of(const Py_buffer *view) { return (Column){view->buf, view->obj && view->ndim == 1 ? view->strides[0] : 0}; }
+static inline u64 word_in(Column column, size_t i) { return u64_at(column.first + i * column.step); }
+
+/* As `put_number`, with no branch on a length that nobody can guess. It may write eight bytes. */
+static inline u8 *put_any_number(u8 *to, u64 number) {
+    if (number >> 56) return put_number(to, number);
+    u64 more = (63 - __builtin_clzll(number | 1)) * 37 >> 8; /* That divides by seven. */
+    number = (number & 0xFFFFFFF) | (number & 0xFFFFFFF0000000) << 4;
+    number = (number & 0x00003FFF00003FFF) | (number & 0x0FFFC0000FFFC000) << 2;
+    number = (number & 0x007F007F007F007F) | (number & 0x3F803F803F803F80) << 1;
+    number |= 0x8080808080808080 & ((1ULL << 8 * more) - 1);
+    return memcpy(to, &number, 8), to + more + 1;
+}
 
 /* After their count come the matches, in the order of their queries. Each is the signed step to its address, above a bit
  * that is set unless its query follows the last. Then come the step to such a query, and a value's bits. */
 static PyObject *squeeze_matches(PyObject *self, PyObject *args) {
     PyObject *arrays[3], *result = NULL;
-    Py_buffer columns[3] = {0}, *queries = columns, *details = columns + 1, *addresses = columns + 2;
+    Py_buffer columns[3] = {0};
     int exact, valid = 1;
     if (!PyArg_ParseTuple(args, "OOOp", arrays, arrays + 1, arrays + 2, &exact)) return NULL;
     for (int i = 0; valid && i < 3; i++)
         valid = !PyObject_GetBuffer(arrays[i], columns + i, PyBUF_STRIDES) && columns[i].ndim == 1 && columns[i].itemsize == 8
-                && columns[i].len == queries->len && queries->len / 8 < UINT32_MAX;
-    size_t count = valid ? queries->len / 8 : 0;
-    u64 last = 0, last_query = -1, last_address = 0;
-    for (size_t i = 0; i < count; i++) last = Py_MAX(last, word_in(queries, i)), valid &= !(word_in(addresses, i) >> 62);
-    valid &= last < 1 << 16;
-    u32 *starts = valid ? PyMem_Calloc(last + 2 + count, sizeof(u32)) : NULL, *order = starts ? starts + last + 2 : NULL;
+                && columns[i].len == columns->len && columns->len / 8 < UINT32_MAX;
+    size_t count = valid ? columns->len / 8 : 0;
+    const Column queries = column_of(columns), details = column_of(columns + 1), addresses = column_of(columns + 2);
+    u64 last = 0, tops = 0, last_query = -1, last_address = 0;
+    for (size_t i = 0; i < count; i++) last |= word_in(queries, i), tops |= word_in(addresses, i);
+    valid &= last < 1 << 16 && !(tops >> 62);
+    u32 *starts = valid ? PyMem_Malloc((last + 2 + count) * sizeof(u32)) : NULL, *order = starts ? starts + last + 2 : NULL;
     u8 *first = starts ? PyMem_Malloc((MOST_WORD_BYTES + 3) * (count + 1)) : NULL, *to = first;
     if (first) {
         PyThreadState *unlocked = count > UNLOCKED_IDS ? PyEval_SaveThread() : NULL;
-        for (size_t i = 0; i < count; i++) starts[word_in(queries, i) + 1]++;
-        for (size_t i = 1; i <= last; i++) starts[i] += starts[i - 1];
+        memset(starts, 0, (last + 2) * sizeof(u32));
+        for (size_t i = 0; i < count; i++) starts[word_in(queries, i)]++;
+        for (u32 i = 0, sum = 0, size; i <= last; i++, sum += size) size = starts[i], starts[i] = sum;
         for (size_t i = 0; i < count; i++) order[starts[word_in(queries, i)]++] = i;
         to = put_number(to, count);
         for (size_t i = 0; i < count; i++) {
-            u64 query = word_in(queries, order[i]), address = word_in(addresses, order[i]), skips = query - last_query != 1;
-            u64 step = address >= last_address ? 2 * (address - last_address) : 2 * (last_address - address) - 1;
-            to = put_number(to, step << 1 | skips);
+            u64 at = order[i], query = word_in(queries, at), address = word_in(addresses, at), skips = query - last_query != 1;
+            u64 step = (address - last_address) << 1 ^ -(u64)(address < last_address);
+            to = put_any_number(to, step << 1 | skips);
             if (skips) to = put_number(to, query - last_query);
-            if (!exact) to = put_bits(to, word_in(details, order[i]));
+            if (!exact) to = put_bits(to, word_in(details, at));
             last_query = query, last_address = address;
         }
         if (unlocked) PyEval_RestoreThread(unlocked);

@@ -273,6 +273,7 @@ FOR_EACH_PROCESSOR int ids_append(Writer *writer, u64 low, u64 high) {
     memset(starts, 0, (lines + 1) * sizeof(u32));
     memset(tags + count, 0, LINE_TAGS * sizeof(u16));
     if (bytes) memset(entries + bytes - LINE_BYTES, 0, LINE_BYTES);
+    for (u64 at = 0; at < bytes; at += LINE_BYTES) __builtin_prefetch(entries + at, 1, 2); /* In order is quicker than at random. */
     for (size_t i = 0; i < count; i++) starts[scaled(claims[i].key << SLOT_BITS, shape.lines) - first_line]++;
     for (u64 i = 1; i <= lines; i++) starts[i] += starts[i - 1];
     for (size_t i = 0; i < count; i++) {

@@ -18,24 +18,26 @@
 #define MOST_PARTS ((1 << MOST_PART_BITS) + SLOTS * VALUE_PARTS)
 #define SHARED_PART (VALUE_PARTS - 1) /* It takes all the regions that come after the others are given out. */
 #define BLOCK_CELLS 128
-#define SLAB_CELLS (1 << 18) /* They fill three huge pages. */
-#define SLAB_BYTES (SLAB_CELLS * sizeof(Cell))
+#define SLAB_CELLS (1 << 19) /* They fill four huge pages, and their links a fifth, which a standby never touches. */
+#define SLAB_BYTES (SLAB_CELLS * (sizeof(Cell) + sizeof(u32)))
 #define MOST_SLABS ((1 << LINK_BITS) / 2 / SLAB_CELLS + 4)
 #define BATCH 512
 #define HUGE_PAGE (2 << 20)
 
-typedef struct { u64 key, detail; u32 address, older; } Cell; /* The address counts from the first segment. */
+/* The address counts from the first segment. A value's detail is the number of its bit, or MANY_BITS plus that of its mask. */
+typedef struct { u64 key; u32 detail, address; } Cell;
 
 struct Table {
     Contents contents;
     u32 head_bits, part_bits, count, capacity, blocks, slab_count, slot_heads;
     u8 ranks[SLOTS];
-    u32 region_count;
+    u32 region_count, mask_count;
     u64 regions[SHARED_PART]; /* That of each part of values. */
     int has_unlinked, has_links, is_faulted_in;
     pthread_mutex_t changing;
     size_t bytes;
     u64 *heads[KINDS]; /* A head of values is followed by their coverage: all the bits of their details. */
+    u64 *masks;
     Cell *slabs[MOST_SLABS]; /* The first block is unused: link 0 ends a chain. */
     u32 *older_blocks;
     u32 next[KINDS][SLOTS << MOST_PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
@@ -46,14 +48,21 @@ static Cell *spare_slabs[MOST_SLABS]; /* Any thread may exchange one. A lock wou
 
 static inline Cell *cell_at(const Table *table, u32 link) { return table->slabs[link / SLAB_CELLS] + link % SLAB_CELLS; }
 
+static inline u32 *older_of(const Table *table, u32 link) { return (u32 *)(table->slabs[link / SLAB_CELLS] + SLAB_CELLS) + link % SLAB_CELLS; }
+
+static inline u64 detail_of(const Table *table, int kind, Cell cell) {
+    return kind == IDS ? cell.detail : cell.detail < MANY_BITS ? 1ULL << cell.detail : table->masks[cell.detail - MANY_BITS];
+}
+
 static inline u64 *heads_for(const Table *table, int kind, u64 key) {
     u64 at = (u64)table->ranks[slot_of(key)] * table->slot_heads + scaled(key << SLOT_BITS, table->slot_heads);
     return table->heads[kind] + (at & (kind == VALUES ? ~7ULL : ~0ULL));
 }
 
+/* A key is well mixed, and its top bits choose the head. */
 static inline u64 filter_of(u64 key) {
-    u64 mixed = key * ODD, bits = 0;
-    for (int shift = 34; shift < 64; shift += 10) bits |= 1ULL << ((mixed >> shift & 1023) * (64 - LINK_BITS) >> 10);
+    u64 bits = 0;
+    for (int shift = 0; shift < 30; shift += 10) bits |= 1ULL << ((key >> shift & 1023) * (64 - LINK_BITS) >> 10);
     return bits << LINK_BITS;
 }
 
@@ -67,10 +76,6 @@ static inline u64 *head_of(const Table *table, int kind, u64 key, u64 filter) {
         at = !taken | (taken == filter) ? (u64)own : at;
     }
     return line + at;
-}
-
-static inline Claim claim_of(const Source *source, const Cell *cell) {
-    return (Claim){cell->key, cell->detail, cell->address + (source->first << POSITION_BITS)};
 }
 
 void *map_zeros(size_t bytes) {
@@ -130,12 +135,12 @@ void table_release(Table *table) {
 Table *table_new(u32 capacity_bits) {
     if (capacity_bits < 4 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
     u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + MOST_PARTS;
-    size_t bytes = KINDS * sizeof(u64) << (capacity_bits - 1);
+    size_t head_bytes = KINDS * sizeof(u64) << (capacity_bits - 1), bytes = head_bytes + capacity * sizeof(u64);
     Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
     u8 *memory = table ? map_zeros(bytes) : NULL;
     if (!memory) return free(table), NULL;
     table->head_bits = capacity_bits - 1; table->capacity = capacity; table->bytes = bytes;
-    table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + bytes / 2);
+    table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + head_bytes / 2); table->masks = (u64 *)(memory + head_bytes);
     table->older_blocks = (u32 *)(table + 1);
     return table;
 }
@@ -157,7 +162,7 @@ void table_clear(Table *table, u32 slots, int faults_in) {
     table->slot_heads = (1 << table->head_bits) / Py_MAX(1, __builtin_popcount(slots));
     for (int slot = 0; slot < SLOTS; slot++) table->ranks[slot] = slots >> slot & 1 ? __builtin_popcount(low_bits(slots, slot)) : 0;
     table->contents = (Contents){slots};
-    table->count = table->blocks = table->region_count = 0;
+    table->count = table->blocks = table->region_count = table->mask_count = 0;
     int part_bits = Py_MAX(LEAST_PART_BITS, Py_MIN(MOST_PART_BITS, (int)table->head_bits + 1 - PART_CLAIM_BITS));
     table->part_bits = SLOT_BITS + part_bits - bit_length(__builtin_popcount(slots) - 1);
 }
@@ -166,14 +171,14 @@ const Contents *table_contents(const Table *table) { return &table->contents; }
 u32 table_part_bits(const Table *table) { return table->part_bits; }
 
 static int has_match(const Table *table, int kind, u32 link, u64 key, u64 detail) {
-    for (const Cell *cell; link; link = cell->older)
-        if ((cell = cell_at(table, link))->key == key && agree(kind, cell->detail, detail)) return 1;
+    for (; link; link = *older_of(table, link))
+        if (cell_at(table, link)->key == key && agree(kind, detail_of(table, kind, *cell_at(table, link)), detail)) return 1;
     return 0;
 }
 
-static inline void link_cell(Cell *cell, int kind, u64 *head, u32 at, u64 filter) {
-    cell->older = *head & LINK_MASK;
-    if (kind == VALUES) __atomic_store_n(head + 1, head[1] | cell->detail, __ATOMIC_RELAXED);
+static inline void link_cell(const Table *table, int kind, u64 *head, u32 at, u64 filter, u64 detail) {
+    *older_of(table, at) = *head & LINK_MASK;
+    if (kind == VALUES) __atomic_store_n(head + 1, head[1] | detail, __ATOMIC_RELAXED);
     __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
 }
 
@@ -190,7 +195,7 @@ static void link_rest(Table *table) {
                     PREFETCH(i, count, heads_for(table, kind, cells[i].key));
                     __builtin_prefetch(coming + i);
                     u64 filter = filter_of(cells[i].key);
-                    link_cell(cells + i, kind, head_of(table, kind, cells[i].key, filter), first + i, filter);
+                    link_cell(table, kind, head_of(table, kind, cells[i].key, filter), first + i, filter, detail_of(table, kind, cells[i]));
                 }
             }
         }
@@ -233,9 +238,11 @@ static inline Py_ssize_t add(Table *table, u32 segment, int kind, const Query *c
         }
         next[part] = at + 1;
         Cell *cell = cell_at(table, at);
-        __builtin_prefetch(cell + 4, 1);
-        *cell = (Cell){key, claim.detail, segment << POSITION_BITS | claim.position};
-        if (links) link_cell(cell, kind, head, at, filter);
+        __builtin_prefetch(cell + 8, 1);
+        u32 detail = kind == IDS ? claim.detail : (u64)__builtin_ctzll(claim.detail | 1ULL << 63);
+        if (kind == VALUES && !is_one_bit(claim.detail)) detail = MANY_BITS + table->mask_count, table->masks[table->mask_count++] = claim.detail;
+        *cell = (Cell){key, detail, segment << POSITION_BITS | claim.position};
+        if (links) __builtin_prefetch(older_of(table, at) + 16, 1), link_cell(table, kind, head, at, filter, claim.detail);
         if (slot_of(key) != slot) counts[slot] += in_slot, slot = slot_of(key), in_slot = 0;
         in_slot++;
         positions |= claim.position;
@@ -274,10 +281,10 @@ static inline int gather_part(const Source *source, int kind, u32 part, Buffer *
         Claim *out = reserve(claims, count * sizeof(Claim));
         if (!out) return FAILED;
         for (u32 i = 0; i < count; i++) {
-            if (i % 2 == 0) __builtin_prefetch(coming + i);
+            if (i % 4 == 0) __builtin_prefetch(coming + i);
             const Cell cell = cells[i];
-            *out = (Claim){kind == IDS ? cell.key : word_of(cell.key), cell.detail, cell.address + base};
-            out += kind == IDS || cell.detail;
+            *out = (Claim){kind == IDS ? cell.key : word_of(cell.key), detail_of(table, kind, cell), cell.address + base};
+            out += kind == IDS || out->detail;
         }
         end_at(claims, out);
     }
@@ -310,37 +317,41 @@ FOR_EACH_PROCESSOR int table_gather_values(const Source *source, int slot, u32 s
 }
 
 /* A batch's chains are walked in step, so that their cache misses overlap. The table may have grown past the source. */
-FOR_EACH_PROCESSOR int table_probe(const Source *source, const Queries *queries, Buffer *found) {
+static inline int probe(const Source *source, int kind, const Query *queries, size_t total, Buffer *found) {
     const Table *table = source->table;
-    table_link(source->table);
     struct { const Query *query; u32 link; } walks[BATCH];
-    for (size_t next = 0, total = queries->end - queries->first; next < total;) {
+    for (size_t next = 0; next < total;) {
         size_t count = 0;
         for (; next < total && count < BATCH; next++) {
-            PREFETCH(next, total, heads_for(table, queries->kind, queries->first[next].key));
-            const Query *query = queries->first + next;
-            u64 filter = filter_of(query->key), *at = head_of(table, queries->kind, query->key, filter);
+            PREFETCH(next, total, heads_for(table, kind, queries[next].key));
+            const Query *query = queries + next;
+            u64 filter = filter_of(query->key), *at = head_of(table, kind, query->key, filter);
             u64 head = __atomic_load_n(at, __ATOMIC_ACQUIRE);
-            if (queries->kind == VALUES && !(__atomic_load_n(at + 1, __ATOMIC_RELAXED) & query->detail)) continue;
-            if (filter & ~head) continue;
             walks[count].query = query;
-            walks[count++].link = head & LINK_MASK;
+            walks[count].link = head & LINK_MASK;
+            count += !(filter & ~head) & (kind == IDS || __atomic_load_n(at + 1, __ATOMIC_RELAXED) & query->detail);
         }
         for (size_t left; count; count = left) {
             Claim *out = reserve(found, count * sizeof(Claim));
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
                 PREFETCH(i, count, cell_at(table, walks[i].link));
-                const Cell *cell = cell_at(table, walks[i].link);
-                Claim claim = claim_of(source, cell);
-                if (claim.address >> POSITION_BITS <= source->last)
-                    out = keep_match(out, claim, walks[i].query, queries->kind, source->floor);
+                PREFETCH(i, count, older_of(table, walks[i].link));
+                const Cell cell = *cell_at(table, walks[i].link);
+                Claim claim = {cell.key, detail_of(table, kind, cell), cell.address + (source->first << POSITION_BITS)};
+                if (claim.address >> POSITION_BITS <= source->last) out = keep_match(out, claim, walks[i].query, kind, source->floor);
                 walks[left].query = walks[i].query;
-                walks[left].link = cell->older;
+                walks[left].link = *older_of(table, walks[i].link);
                 left += walks[left].link != 0;
             }
             end_at(found, out);
         }
     }
     return DONE;
+}
+
+FOR_EACH_PROCESSOR int table_probe(const Source *source, const Queries *queries, Buffer *found) {
+    size_t total = queries->end - queries->first;
+    table_link(source->table);
+    return queries->kind == IDS ? probe(source, IDS, queries->first, total, found) : probe(source, VALUES, queries->first, total, found);
 }

@@ -2,6 +2,7 @@
 #include "values.h"
 
 #define PAGE_BITS 12
+#define GROUP 32
 #define NEAR_FENCES 8 /* With fewer for each query, a search would touch most of their lines, one after another. */
 #define NEAR_WORDS 4096 /* Only for queries as close as a scan's does it pay to wait for the blocks of their ends first. */
 
@@ -60,34 +61,49 @@ FOR_EACH_PROCESSOR static void find_blocks(const Run *run, int slot, Batch *batc
     }
 }
 
+/* Each step is taken for a few queries in turn. None then waits for its own last step, or for a guess at a branch. */
 FOR_EACH_PROCESSOR static int read_coverage(const Run *run, int slot, Batch *batch, Probe *probe) {
     const Fence *fences = (const Fence *)(run->mapping + run->values.fences_at);
     u64 first = first_fence(run, slot), last = first + block_count(run, slot) - 1;
-    u8 copy[MOST_COVERAGE_BYTES + PADDING_BYTES] = {0};
+    struct { Fence pair[2]; Coverage coverage; u8 bytes[MOST_COVERAGE_BYTES + 1]; } copies[GROUP + 1], *copy = NULL; /* The last is padding. */
+    struct { __typeof__(copy) block; u64 offset, rank; } sought[GROUP];
+    u8 present[GROUP];
     Hit *hit = batch->hits;
-    for (size_t i = 0, asked = 0, count = batch->count; i < count;) {
-        for (; asked < Py_MIN(count, i + (probe->is_cold ? BATCH : AHEAD)); asked++)
+    for (size_t start = 0, asked = 0; start < batch->count; start += GROUP) {
+        size_t count = Py_MIN(GROUP, batch->count - start), present_count = 0;
+        for (; asked < Py_MIN(batch->count, start + (probe->is_cold ? BATCH : 2 * GROUP)); asked++)
             ask_for(run, probe, run->values.coverage_at + fences[batch->blocks[asked]].coverage, MOST_COVERAGE_BYTES);
-        u64 block = batch->blocks[i];
-        Fence pair[2];
-        memcpy(pair, fences + block, sizeof pair);
-        if (!is_within(run, pair)) return DAMAGED;
-        memcpy(copy, run->mapping + run->values.coverage_at + pair->coverage, MOST_COVERAGE_BYTES + 1);
-        if (pair->check != fence_check(run, block, pair, copy)) return DAMAGED;
-        Coverage coverage = coverage_at(copy);
-        const u8 *bits = coverage.bits;
-        u64 next = 0; /* The rank to which they belong. A scan wants each in turn. */
-        do {
-            u64 wanted = batch->words[i], offset = wanted - pair->word;
-            if ((wanted < pair->word && block != first) || (wanted >= pair[1].word && block != last)) return DAMAGED;
-            if (next == coverage.count || offset_at(&coverage, next) != offset) {
-                u64 rank = rank_of(&coverage, offset);
-                if (offset_at(&coverage, rank) != offset) continue;
-                bits = bits_at(&coverage, next = rank);
+        u64 most_words = 0;
+        for (size_t i = 0, used = 0; i < count; i++) {
+            u64 block = batch->blocks[start + i], wanted = batch->words[start + i];
+            if (!i || block != batch->blocks[start + i - 1]) {
+                copy = copies + used++;
+                memcpy(copy->pair, fences + block, sizeof copy->pair);
+                if (!is_within(run, copy->pair)) return DAMAGED;
+                memcpy(copy->bytes, run->mapping + run->values.coverage_at + copy->pair->coverage, sizeof copy->bytes);
+                if (copy->pair->check != fence_check(run, block, copy->pair, copy->bytes)) return DAMAGED;
+                copy->coverage = coverage_at(copy->bytes);
+                most_words = Py_MAX(most_words, copy->coverage.count);
             }
-            *hit = (Hit){batch->queries + i, pair->entries, pair[1].entries, next++};
-            hit += (take_covered(&coverage, &bits) & batch->queries[i].detail) != 0;
-        } while (++i < count && batch->blocks[i] == block);
+            if ((wanted < copy->pair->word && block != first) || (wanted >= copy->pair[1].word && block != last)) return DAMAGED;
+            sought[i].block = copy; sought[i].offset = wanted - copy->pair->word; sought[i].rank = 0;
+        }
+        /* The rank of the last word with at most that offset. */
+        for (u64 step = 1ULL << bit_length(most_words - 1) >> 1; step; step /= 2)
+            for (size_t i = 0; i < count; i++) {
+                const Coverage *coverage = &sought[i].block->coverage;
+                u64 rank = Py_MIN(sought[i].rank + step, coverage->count - 1);
+                sought[i].rank += (rank - sought[i].rank) & -(u64)(offset_at(coverage, rank) <= sought[i].offset);
+            }
+        for (size_t i = 0; i < count; i++) {
+            present[present_count] = i;
+            present_count += offset_at(&sought[i].block->coverage, sought[i].rank) == sought[i].offset;
+        }
+        for (const u8 *at = present; at < present + present_count; at++) {
+            const u8 *bits = bits_at(&(copy = sought[*at].block)->coverage, sought[*at].rank);
+            *hit = (Hit){batch->queries + start + *at, copy->pair->entries, copy->pair[1].entries, sought[*at].rank};
+            hit += (take_covered(&copy->coverage, &bits) & hit->query->detail) != 0;
+        }
     }
     batch->hit_count = hit - batch->hits;
     return DONE;

@@ -123,13 +123,6 @@ static inline u64 offset_at(const Coverage *it, u64 rank) {
     return load(it->offsets + bit / 8) >> bit % 8 & UINT64_MAX >> (64 - it->width);
 }
 
-/* That of the last word with at most this offset. */
-static inline u64 rank_of(const Coverage *it, u64 offset) {
-    u64 rank = 0;
-    for (u64 left = it->count, half; (half = left / 2); left -= half) rank += half & -(u64)(offset_at(it, rank + half) <= offset);
-    return rank;
-}
-
 static inline u64 take_covered(const Coverage *it, const u8 **from) {
     return **from >= MASK ? load(it->masks + 8 * (*(*from)++ - MASK)) : take_bits(from);
 }
