@@ -54,5 +54,8 @@ def load(union: object, /) -> None:
 def word(key: int, /) -> int:
     """That of a value's key, plus its producer's seed."""
 
+def meets(matches: bytes, marks: _Buffer, /) -> bool:
+    """Whether any match's segment has its byte set, among a power of two that are indexed by a number's low bits."""
+
 def search(sources: tuple[Source, ...], searches: list[Any], /) -> list[bytes | None]:
     """See `chain.Search`."""

@@ -169,7 +169,7 @@ class Shard(Index):
                 return families.with_twins({*memoryview(met).cast("q"), *_of_kind(lacking, claims)})
 
             def matches(met: bytes, claims: Claims) -> Matches:
-                return _with(lacking, claims, families.added_to(Matches.unpack(met)))
+                return _with(lacking, claims, families.unpack(met))
 
             of_written = zip(found[: len(written)], written, strict=True)
             of_probes = zip(found[len(written) :], probes, strict=True)

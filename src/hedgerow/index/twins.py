@@ -10,6 +10,7 @@ from xxhash import xxh3_64_digest
 
 from hedgerow.format.claims import I64, NO_TWINS, Matches, among, distinct
 from hedgerow.format.segment import Segment
+from hedgerow.index import _native
 
 LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
@@ -175,6 +176,11 @@ class Families:
         many = many.take(np.lexsort(many[::-1]), axis=1)
         self._many = many.compress(np.diff(many, prepend=0).any(axis=0), axis=1)
         self._twins, self._recent = {}, 0
+
+    def unpack(self, matches: bytes) -> Matches:
+        """As `added_to`, for the answer to a search."""
+        found = Matches.unpack(matches)
+        return self.added_to(found) if self and _native.meets(matches, self._has_twins) else found
 
     def added_to(self, found: Matches) -> Matches:
         if not self:

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, thread_time
 from typing import Any, NamedTuple, TypeVar
 
 from hedgerow.index.chain import Search, Sources
@@ -18,9 +18,9 @@ _INLINE_CLAIMS = 1 << 15
 """Larger work goes to a thread. For smaller, that costs more than it frees, unless the loop is busy."""
 _TINY_CLAIMS = 512
 """To hand so few to a thread costs even a busy loop more than their work, and makes them wait for larger work."""
-_INLINE_SHARE = 0.3
+_BUSY_SHARE = 0.5
 _BURST_SECONDS = 0.02
-"""The loop of a lasting shard gives native work that share of any time this long."""
+"""The loop of a lasting shard is busy if it has computed for that share of any time this long, at whatever work."""
 _SLOW_SECONDS = 0.02
 _THREADED_SECONDS = 10
 """After slow work that may have waited for the disk, all runs in threads for this long."""
@@ -38,7 +38,8 @@ class Workshop:
     def __init__(self, folder: Path, is_lasting: bool) -> None:
         self._folder = folder
         self._is_lasting = is_lasting
-        self._threaded_until = self._busy_until = 0.0
+        self._threaded_until = self._busy_until = self._counted_at = 0.0
+        self._counted_seconds = thread_time()
         self._blocks_read = self._threads = 0
         self._waiting: deque[_Waiting] = deque()
         self._lane = asyncio.Lock()
@@ -65,16 +66,19 @@ class Workshop:
         return await waiting.answer
 
     def _is_cheap(self, claims: int) -> bool:
-        most = _TINY_CLAIMS if (now := monotonic()) < self._busy_until else _INLINE_CLAIMS
+        now = monotonic()
+        if self._is_lasting and claims > _TINY_CLAIMS:
+            spent = (computed := thread_time()) - self._counted_seconds
+            ends_at = max(self._busy_until, self._counted_at - _BURST_SECONDS) + spent / _BUSY_SHARE
+            self._busy_until = min(ends_at, now + _BURST_SECONDS)
+            self._counted_at, self._counted_seconds = now, computed
+        most = _TINY_CLAIMS if now < self._busy_until else _INLINE_CLAIMS
         return claims <= most and now >= self._threaded_until
 
     def _inline(self, work: Callable[..., T], *args: Any) -> T:
         began = monotonic()
         result = work(*args)
-        seconds = monotonic() - began
-        if self._is_lasting:
-            self._busy_until = max(self._busy_until, began - _BURST_SECONDS) + seconds / _INLINE_SHARE
-        if seconds > _SLOW_SECONDS:
+        if monotonic() - began > _SLOW_SECONDS:
             before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
             if self._blocks_read > before:
                 self._threaded_until = began + _THREADED_SECONDS

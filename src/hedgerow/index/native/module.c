@@ -357,6 +357,16 @@ static PyObject *search(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *meets(PyObject *self, PyObject *args) {
+    Py_buffer found, marks;
+    if (!PyArg_ParseTuple(args, "y*y*", &found, &marks)) return NULL;
+    u8 met = 0;
+    for (size_t at = 0; marks.len && at + sizeof(Claim) <= (size_t)found.len; at += sizeof(Claim))
+        met |= ((u8 *)marks.buf)[load((u8 *)found.buf + at + offsetof(Claim, address)) >> POSITION_BITS & (marks.len - 1)];
+    PyBuffer_Release(&found); PyBuffer_Release(&marks);
+    return PyBool_FromLong(met);
+}
+
 static PyObject *survey(PyObject *self, PyObject *args) {
     Source source = {0};
     Lent lent = {0};
@@ -389,7 +399,8 @@ static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear"
                                 {"new_guide", new_guide, METH_VARARGS}, {"fill_lanes", fill_lanes, METH_VARARGS},
                                 {"load", load_run, METH_VARARGS},       {"release", release, METH_O},
                                 {"survey", survey, METH_VARARGS},       {"free_released", free_released, METH_NOARGS},
-                                {"link", link_table, METH_O},           {NULL}};
+                                {"link", link_table, METH_O},           {"meets", meets, METH_VARARGS},
+                                {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {
