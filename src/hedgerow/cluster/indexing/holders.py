@@ -46,12 +46,16 @@ class _Together:
         self._others, self._seconds = count - 1, list[float]()
 
     def common(self, seconds: float | None) -> float:
-        """Note that one has ended, or with None failed. Returns how long the median other took, or has so far."""
+        """Note that one has ended, or with None failed.
+
+        Returns how long the median other took, or has so far, if that explains most of this one's time.
+        """
         if seconds is None or self._others <= 0:
             self._others -= 1
             return 0
         self._seconds.append(seconds)
-        return self._seconds[min((self._others - 1) // 2, len(self._seconds) - 1)]
+        median = self._seconds[min((self._others - 1) // 2, len(self._seconds) - 1)]
+        return median if median > seconds / 2 else 0
 
 
 class Holders:

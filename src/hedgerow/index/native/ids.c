@@ -99,6 +99,9 @@ static inline int read_tags(const Run *run, const Query *query, Visit visit, Pas
     return 1;
 }
 
+/* Whether this thread's last batch of each kind read the disk. The reads of its next are then started together. */
+static __thread int are_tags_cold, are_entries_cold;
+
 static inline void read_line_ahead(const Probe *probe, u32 source, const u8 *line) {
     const Run *run = probe->sources[source].run;
     read_ahead(run, line - run->mapping, LINE_BYTES);
@@ -114,14 +117,14 @@ FOR_EACH_PROCESSOR static int search_tags(Probe *probe, const Query *queries) {
         spill = visits;
         for (size_t start = 0, stop; start < count; start = stop) {
             stop = Py_MIN(count, start + BATCH);
-            for (size_t i = start; probe->is_cold && i < stop; i++) read_line_ahead(probe, visits[i].source, visits[i].line);
+            for (size_t i = start; are_tags_cold && i < stop; i++) read_line_ahead(probe, visits[i].source, visits[i].line);
             u64 began = nanoseconds();
             for (size_t i = start; i < stop; i++) {
                 PREFETCH_AHEAD(i, count, visits[i].line);
                 Visit visit = visits[i];
                 if (!read_tags(sources[visit.source].run, queries + visit.query, visit, &pass, &spill)) return probe->culprit = visit.source, DAMAGED;
             }
-            probe->is_cold = was_slow(began, stop - start);
+            are_tags_cold = is_cold(are_tags_cold, began, stop - start);
         }
         end_at(&probe->passes, pass);
     }
@@ -135,7 +138,7 @@ FOR_EACH_PROCESSOR static int search_entries(Probe *probe, const Query *queries)
         stop = Py_MIN(count, start + BATCH);
         Claim *out = reserve(probe->found, (stop - start) * LINE_TAGS * sizeof(Claim));
         if (!out) return FAILED;
-        for (size_t i = start; probe->is_cold && i < stop; i++) read_line_ahead(probe, passes[i].source, passes[i].line);
+        for (size_t i = start; are_entries_cold && i < stop; i++) read_line_ahead(probe, passes[i].source, passes[i].line);
         u64 began = nanoseconds();
         for (size_t i = start; i < stop; i++) {
             PREFETCH_AHEAD(i, count, passes[i].line);
@@ -156,7 +159,7 @@ FOR_EACH_PROCESSOR static int search_entries(Probe *probe, const Query *queries)
                 out += is_match;
             }
         }
-        probe->is_cold = was_slow(began, stop - start);
+        are_entries_cold = is_cold(are_entries_cold, began, stop - start);
         end_at(probe->found, out);
     }
     return DONE;

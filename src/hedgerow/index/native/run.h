@@ -108,7 +108,7 @@ typedef struct {
     int source_count, culprit; /* On DAMAGED, the position of the source. */
     struct Guided *guided;
     Buffer *found, sorted, met, routes, visits, passes;
-    int is_cold; /* The last batch of reads seems to have waited for the disk. */
+    int is_cold; /* The last batch of values read the disk. */
     u64 asked_pages; /* Stands for those that were last asked of the disk. */
     int catches; /* SIGBUS is being caught. */
     const Blocks *blocks; /* With these it finds no matches, and only marks the absent blocks that it would read next. */
@@ -123,7 +123,7 @@ void read_ahead(const Run *run, u64 offset, u64 bytes);
 int is_whole(const Run *run);
 u64 nanoseconds(void);
 int has_read_disk(void);
-static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads && has_read_disk(); }
+static inline int is_cold(int was_cold, u64 began, size_t reads) { return (was_cold || nanoseconds() - began > 30000 + 500 * reads) && has_read_disk(); }
 
 /* probe.c. It adds the matches to `found`. */
 int chain_probe(Probe *probe, const Asked *asked);

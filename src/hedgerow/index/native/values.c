@@ -171,7 +171,7 @@ static int search(const Source *source, const Queries *queries, Probe *probe, Qu
         int outcome = read_coverage(source->run, slot, &batch, probe);
         if (outcome != DONE || (!met && (outcome = read_entries(source, &batch, probe)) != DONE)) return outcome;
         for (size_t i = 0; met && i < batch.hit_count; i++) *(*met)++ = *batch.hits[i].query;
-        probe->is_cold = was_slow(began, batch.count);
+        probe->is_cold = is_cold(probe->is_cold, began, batch.count);
     }
     return DONE;
 }
