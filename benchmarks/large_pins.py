@@ -5,7 +5,7 @@
 The rows name 512 clips of `audio_path.py` in turn, so five nodes with TLS store them as they would a terabyte of audio,
 and need room only for the rows. To spare hashing that terabyte, it sends the keys itself.
 
-`all` runs every rank through the same first steps of a new epoch, and `one` runs only rank 0, which shares no page with
+`all` runs every rank through the last steps of a new epoch, and `one` runs only rank 0, which shares no page with
 another. The small pin has one rank. Each case is timed with the clips, which are checked, and with only their plans.
 `servers_us` is CPU time for each row, less what the servers spend idle. WORK must not exist.
 """
@@ -15,7 +15,7 @@ import itertools
 import os
 import shutil
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from pathlib import Path
 
@@ -24,7 +24,7 @@ import pyarrow as pa
 from audio_path import BATCH, COLUMNS, Bench, clip, now, start_cluster, table_of, xxh3
 
 import hedgerow
-from hedgerow.client.session import Session
+from hedgerow.client.http.remote import Remote
 from hedgerow.format import keyed_rows
 from hedgerow.service.uploads import HoldUpload, ImportKeyed
 from hedgerow.torch import Batches
@@ -60,29 +60,26 @@ def fill(url, branch, count):
 
 def read(url, branch, epoch, steps, with_clips, ranks, own):
     """Gives the count of rows. Without clips, a plan counts as carried out."""
-    pin, filled = hedgerow.connect(url).snapshot(branch), Session.filled
+    pin, filled = hedgerow.connect(url).snapshot(branch), Remote.filled
     if not with_clips:
-        Session.filled = lambda _, table: table.select(COLUMNS)
+        Remote.filled = lambda _, table, deadline: table.select(COLUMNS)
 
-    def begin(rank):
-        (batches := Batches(pin, COLUMNS, batch_size=BATCH, shard=(rank, ranks))).seek(epoch)
-        return iter(batches)
+    def run_rank(rank):
+        batches, rows = Batches(pin, COLUMNS, batch_size=BATCH, shard=(rank, ranks)), 0
+        batches.seek(epoch, pin.count() // BATCH - steps * ranks)
+        for batch in batches:
+            if with_clips:
+                assert [sums()[int(id) % CLIPS] for id in batch["id"]] == list(map(xxh3, batch["payload"]))
+            rows += len(batch["id"])
+        return rows
 
-    def step(batches):
-        batch = next(batches)
-        if with_clips:
-            assert [sums()[int(id) % CLIPS] for id in batch["id"]] == list(map(xxh3, batch["payload"]))
-        return len(batch["id"])
-
-    with ThreadPoolExecutor(4) as pool:
-        passes = list(pool.map(begin, own))
-        rows = sum(sum(pool.map(step, passes)) for _ in range(steps))
-    Session.filled = filled
+    rows = sum(map(run_rank, own))
+    Remote.filled = filled
     return rows
 
 
 def measure(bench, url, case, branch, ranks, running, steps, idle_cores):
-    for with_clips in False, True:
+    for with_clips in bench.options.modes:
         shares = [range(first, running, PROCESSES) for first in range(min(PROCESSES, running))]
         rows, before, began = 0, bench.cpu(), now()
         with ProcessPoolExecutor(len(shares)) as pool:
@@ -115,8 +112,8 @@ def main():
     parser.add_argument("work", type=Path)
     parser.add_argument("--rows", type=int, default=8_000_000)
     parser.add_argument("--ranks", type=int, default=256)
-    parser.add_argument("--steps", type=int, default=4, help="of each rank, when all run")
-    parser.set_defaults(clips=CLIPS, cases=None, cores=1, system="5-tls")
+    parser.add_argument("--steps", type=int, default=5, help="of each rank, when all run")
+    parser.set_defaults(modes=(False, True), clips=CLIPS, cases=None, cores=1, system="5-tls")
     bench = Bench(parser.parse_args())
     bench.work.mkdir(parents=True)
     with bench.stack:

@@ -92,6 +92,11 @@ class Segments:
         segments = await self.entries(list(groups))
         for number, header in zip(segments, await self.headers(segments.values()), strict=True):
             at, columns = uneven[groups[number]], header.columns
+            if names and "payload" not in names:  # Only its payloads may have made the segment uneven.
+                size_bytes = sum(columns[name].data_bytes for name in names if name in columns)
+                if size_bytes <= PAGE_BYTES:
+                    sizes[at] = size_bytes // segments[number].size
+                    continue
             positions = addresses[at] & POSITION_MASK
             sizes[at] = row_sizes.in_pages(columns, names or columns, positions, APART in columns)
         if names and "payload" in names:

@@ -12,6 +12,8 @@ from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, grouped
 from hedgerow.format.pack import Pointer
 from hedgerow.format.states import MASKED, ROWS
+from hedgerow.storage.gathering import READS_AT_ONCE
+from hedgerow.util.tasks import map_eagerly
 
 
 class Stretch(NamedTuple):
@@ -54,8 +56,12 @@ def within(ascending: I64, bounds: range) -> slice:
 async def addresses_at(version: Version, positions: I64) -> I64:
     """The addresses of the rows at these ascending positions of the scan order."""
     addresses = np.empty(len(positions), np.int64)
-    async for index, span in leaves(version, lambda each: len(positions[within(positions, each.rows)]) > 0):
-        rows, at = await version.leaf(index) & ROWS, within(positions, span)
+    wanted = [
+        it async for it in leaves(version, lambda each: len(positions[within(positions, each.rows)]) > 0)
+    ]
+    stored = await map_eagerly(version.leaf, [index for index, _ in wanted], READS_AT_ONCE)
+    for (index, span), states in zip(wanted, stored, strict=True):
+        rows, at = states & ROWS, within(positions, span)
         stops, part = np.cumsum(rows), positions[at] - span.start
         is_sparse = len(part) < len(rows)
         places = stops.searchsorted(part, "right") if is_sparse else np.arange(len(rows))
