@@ -16,10 +16,11 @@ import pytest
 import uvloop
 
 from hedgerow.client.http.connection import Connection
-from hedgerow.cluster.calls import ciphers, listener, transports
+from hedgerow.cluster.calls import listener, transports
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.cluster.settings import secrets
+from hedgerow.util import ciphers
 
 
 @pytest.fixture

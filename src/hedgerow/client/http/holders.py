@@ -25,7 +25,7 @@ from hedgerow.format import payloads
 from hedgerow.service.ranges import ASK, PLAN, TERMS, Holders, holders_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 
-_REQUEST_BYTES = 3 << 20
+_REQUEST_BYTES = 4 << 20
 """A holder's ranges are divided evenly into requests of about this much, or less."""
 _REQUEST_ASKS = 4096
 _CONNECTIONS = 2

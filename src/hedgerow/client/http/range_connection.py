@@ -9,6 +9,7 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import cache
 from http import HTTPStatus
 from time import monotonic
 from typing import Any, cast
@@ -19,10 +20,11 @@ from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import USER_AGENT
 from hedgerow.client.http.connection import HASTY_SECONDS
 from hedgerow.client.http.heads import ForeignReply, Head
-from hedgerow.client.http.nodes import Node
+from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
 from hedgerow.service.ranges import Misdirected, ReadRanges
+from hedgerow.util.ciphers import with_quicker_cipher
 
 _TICK_SECONDS = HASTY_SECONDS / 8
 _SCRATCH_BYTES = 16 << 10
@@ -31,6 +33,14 @@ _MOST_MESSAGE_BYTES = 1 << 20
 
 class Late(TimeoutError):
     """The caller would wait no longer, though the node may be well."""
+
+
+@cache
+def _tls_of(nodes: Nodes) -> ssl.SSLContext | None:
+    """A context that trusts the same authorities. The nodes' own cannot be changed, since other threads use it."""
+    if nodes.tls and (authorities := nodes.tls.get_ca_certs(binary_form=True)):
+        return with_quicker_cipher(ssl.create_default_context(cadata=b"".join(authorities)))
+    return nodes.tls
 
 
 class RangeConnection(asyncio.BufferedProtocol):
@@ -88,7 +98,7 @@ class RangeConnection(asyncio.BufferedProtocol):
             self._transport.abort()
 
     async def _dial(self) -> None:
-        (host, port), tls, loop = self._node.address, self._node.nodes.tls, asyncio.get_running_loop()
+        (host, port), tls, loop = self._node.address, _tls_of(self._node.nodes), asyncio.get_running_loop()
         name = host if tls else None
         await aiofastnet.create_connection(loop, lambda: self, host, port, ssl=tls, server_hostname=name)
 

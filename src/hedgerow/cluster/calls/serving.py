@@ -9,7 +9,6 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
 
-from hedgerow.cluster.calls.ciphers import with_quicker_cipher
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.listener import BACKLOG, Acceptor
@@ -17,6 +16,7 @@ from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
+from hedgerow.util.ciphers import with_quicker_cipher
 from hedgerow.util.tasks import drop_frames, spawn
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Body]]

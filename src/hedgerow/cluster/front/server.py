@@ -60,6 +60,7 @@ from hedgerow.storage.copies import NotingLosses
 from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.storage.silence import probe
 from hedgerow.util import room
+from hedgerow.util.ciphers import granting_quicker_cipher
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload, spawn
 
@@ -147,7 +148,9 @@ class Front:
         """It is unused, and so remembers nothing, until this machine has slept."""
 
     async def listen(self) -> None:
-        tls = unbuffered(self._secrets.server_context()) if self._cluster.tls else None
+        tls = (
+            granting_quicker_cipher(unbuffered(self._secrets.server_context())) if self._cluster.tls else None
+        )
         host, port = self._me.listen_host(), self._me.ports["front"]
 
         def passes_on(connection: socket.socket) -> bool:

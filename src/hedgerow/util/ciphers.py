@@ -15,18 +15,26 @@ import aiofastnet
 _CHACHA, _AES = "TLS_CHACHA20_POLY1305_SHA256", "TLS_AES_256_GCM_SHA384"
 _RECORD_BYTES = 16 << 10
 _TRIALS = 20
+_OP_PRIORITIZE_CHACHA = 1 << 21
 
 
 def with_quicker_cipher(tls: ssl.SSLContext) -> ssl.SSLContext:
-    """Has a server choose ChaCha20 over AES-256 if that is clearly quicker here, as with OpenSSL 3.0 and AVX-512.
+    """Puts ChaCha20 before AES-256 if that is clearly quicker here, as with OpenSSL 3.0 and AVX-512.
 
-    It is for callers that run on like machines, and enables no suite that was not enabled.
+    A server then chooses it, so its callers should run on like machines. It enables no suite that was not enabled.
     """
     suites = [each["name"] for each in tls.get_ciphers() if each["protocol"] == "TLSv1.3"]
     if aiofastnet.OPENSSL_DYN_LIBS and suites[:1] == [_AES] and _CHACHA in suites and _is_chacha_quicker():
         ordered = ":".join(sorted(suites, key=_CHACHA.__ne__))
         context = c_void_p.from_address(id(tls) + object.__basicsize__)
         _library().SSL_CTX_set_ciphersuites(context, ordered.encode())
+    return tls
+
+
+def granting_quicker_cipher(tls: ssl.SSLContext) -> ssl.SSLContext:
+    """Has a server choose ChaCha20 only if that is quicker here, and the caller has put it first too."""
+    if aiofastnet.OPENSSL_DYN_LIBS and _is_chacha_quicker():
+        tls.options |= _OP_PRIORITIZE_CHACHA
     return tls
 
 
