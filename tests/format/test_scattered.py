@@ -5,6 +5,7 @@ import pytest
 
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.format import _scattered
+from hedgerow.format.claims import Matches
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -36,3 +37,14 @@ def test_a_match_of_no_query_is_refused():
     rows, one = RowSet.of(np.arange(5)), np.ones(1, np.int64)
     with pytest.raises(ValueError, match="do not fit"):
         _scattered.place(rows.masks, rows.before, one, one, one)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_matches_move_to_the_twins_of_just_these_holders(seed):
+    random = np.random.default_rng(seed)
+    numbers = random.integers(1, 9, 500) + (random.integers(0, 4, 500) << 14)  # Many share their low bits.
+    holders = np.unique(random.choice(numbers, 3))
+    moved = Matches(np.arange(500), np.zeros(500, np.uint64), numbers << 16 | 7).moved(holders, holders + 100)
+    (expected,) = np.isin(numbers, holders).nonzero()
+    assert moved.queries.tolist() == expected.tolist()
+    assert moved.addresses.tolist() == (numbers[expected] + 100 << 16 | 7).tolist()

@@ -32,6 +32,7 @@ NO_TWINS = np.zeros((2, 0), np.int64)
 
 _SIDES: tuple[Literal["left", "right"], ...] = "left", "right"
 _PACKED_BYTES = 18
+_MARKS = 1 << 14
 _MIX = 0x9E3779B97F4A7C15
 
 
@@ -139,7 +140,7 @@ class Matches(NamedTuple):
 
     def moved(self, holders: I64, twins: I64) -> "Matches":
         """Only those in these ascending segments, each at its position in that one's twin."""
-        own = self.take(np.flatnonzero(np.isin(self.numbers(), holders)))
+        own = self.take(_places_among(self.numbers(), holders))
         shifts = (twins - holders)[holders.searchsorted(own.numbers())] << POSITION_BITS
         return Matches(own.queries, own.details, own.addresses + shifts)
 
@@ -287,6 +288,16 @@ def among(values: I64, ascending: I64) -> Mask:
     """As `np.isin`, at a cost that hardly grows with the second array."""
     found: Mask = ascending.searchsorted(values, "right") > ascending.searchsorted(values)
     return found
+
+
+def _places_among(values: I64, ascending: I64) -> I64:
+    """Where the values are among these few. A filter of their low bits spares most values the search."""
+    marks = np.zeros(_MARKS, bool)
+    marks[ascending & _MARKS - 1] = True
+    (likely,) = marks.take(values & _MARKS - 1).nonzero()
+    return likely.compress(
+        ascending.take(ascending.searchsorted(values[likely]), mode="clip") == values[likely]
+    )
 
 
 def grouped(labels: I64) -> list[tuple[int, I64]]:

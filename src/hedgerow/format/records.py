@@ -176,7 +176,10 @@ class LogPart(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 def request_hash(kind: str, arguments: Mapping[str, object], data_digest: str = "") -> bytes:
-    return blake3(msgspec.msgpack.encode([kind, arguments, data_digest], order="sorted")).digest(16)
+    return blake3(_encode_sorted([kind, arguments, data_digest])).digest(16)
+
+
+_encode_sorted = msgspec.msgpack.Encoder(order="sorted").encode
 
 
 def barred_key(op_id: str, ref: str | None, call: bytes) -> str:
@@ -199,7 +202,7 @@ def ref_in(entry: Entry | None) -> Ref | None:
     return _decode_ref(entry.value) if entry and entry.value != TOMBSTONE else None
 
 
-_decode_ref = lru_cache(512)(msgspec.msgpack.Decoder(Ref).decode)
+_decode_ref = lru_cache(2048)(msgspec.msgpack.Decoder(Ref).decode)
 """One operation asks for its refs many times."""
 
 

@@ -21,7 +21,10 @@ Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)
 
 REQUESTS: dict[str, type[Request[Any]]] = {}
-_handlers: dict[type[Request[Any]], tuple[Handler, frozenset[str]]] = {}
+_handlers: dict[type[Request[Any]], tuple[Handler, tuple[int, ...]]] = {}
+"""Each with the places of its parameters among those `_OFFERED`."""
+_OFFERED = "engine", "coordinator", "caller", "permit", "request", "data"
+_DATA = _OFFERED.index("data")
 
 
 def handler(function: H) -> H:
@@ -33,7 +36,7 @@ def handler(function: H) -> H:
     if "cost" not in vars(hints["request"]):
         raise TypeError(f"{hints['request'].__name__} must declare its class and the bound on its cost")
     REQUESTS[hints["request"].__name__] = hints["request"]
-    _handlers[hints["request"]] = function, frozenset(hints) - {"return"}
+    _handlers[hints["request"]] = function, tuple(_OFFERED.index(it) for it in hints if it != "return")
     return function
 
 
@@ -45,18 +48,18 @@ async def serve(
     function, wanted = _handlers[type(request)]
     if engine.role == records.RESTORING and not isinstance(request, Transfer):
         await filling.refuse(engine)
-    if "data" in wanted and data is None:
+    if data is None and _DATA in wanted:
         raise InvalidInput(f"{type(request).__name__} needs Arrow data")
-    offered = {
-        "engine": engine,
-        "coordinator": coordinator,
-        "caller": caller,
-        "permit": permit,
-        "request": request,
-        "data": data,
-    }
+    offered = engine, coordinator, caller, permit, request, data
     try:
-        result = await views.unless_collected(engine, function(**{name: offered[name] for name in wanted}))
+        viewed = views.note_views()
+        try:
+            result = await function(*map(offered.__getitem__, wanted))
+        except Exception:
+            await views.require_kept(engine, viewed)
+            raise
+        if viewed:
+            await views.require_kept(engine, viewed)
     except Overtaken as error:  # The caller may try again.
         raise Unavailable(str(error)) from None
     if isinstance(result, pa.Table):

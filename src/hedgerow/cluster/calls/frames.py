@@ -128,7 +128,8 @@ class Framed(asyncio.Protocol):
                 joined, self._outgoing_bytes = b"".join(self._outgoing), 0
                 self._outgoing.clear()
                 return self.transport.writelines([joined])
-            pieces, room = list[Bytes](), _WRITE_BYTES
+            pieces: list[Bytes] = []
+            room = _WRITE_BYTES
             while self._outgoing and room:
                 if len(part := self._outgoing.popleft()) > room:
                     self._outgoing.appendleft(memoryview(part)[room:])

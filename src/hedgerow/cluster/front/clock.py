@@ -46,8 +46,8 @@ class Clock:
         return cls(lambda: [partial(_TIME.call, peers, node, None) for node in peers.live.voters()])
 
     async def now(self) -> datetime:
-        now = await self._earliest()
-        if disagreement := self.disagreement():
+        now = self._earliest() or await self._earliest_after_poll()
+        if self._doubt and (disagreement := self.disagreement()):
             raise Unavailable(disagreement)
         return now
 
@@ -60,18 +60,22 @@ class Clock:
             " Correct the wrong clock, or start the nodes that are down"
         )
 
-    async def _earliest(self) -> datetime:
-        """It waits for the voters only at the start, or after this process or its monotonic clock has leapt."""
-        if self._offset is None or abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
-            await self._poll_once()
-        if self._offset is None:
-            raise Unavailable("too few nodes have told this one the time")
-        own, agreed = time.time(), time.monotonic() + self._offset
+    def _earliest(self) -> datetime | None:
+        """None at the start, and after this process or its monotonic clock has leapt."""
+        if self._offset is None or abs((ticks := time.monotonic()) - self._polled_at) > _TRUSTED_SECONDS:
+            return None
+        own, agreed = time.time(), ticks + self._offset
         return datetime.fromtimestamp(own if abs(own - agreed) <= TOLERANCE_SECONDS else agreed, UTC)
+
+    async def _earliest_after_poll(self) -> datetime:
+        await self._poll_once()
+        if (now := self._earliest()) is None:
+            raise Unavailable("too few nodes have told this one the time")
+        return now
 
     async def now_against(self, end: datetime) -> datetime:
         """The time, if it is sure on which side of `end` it lies."""
-        now = await self._earliest()
+        now = self._earliest() or await self._earliest_after_poll()
         if self._doubt > TOLERANCE_SECONDS and 0 <= (end - now).total_seconds() < self._doubt:
             raise Unavailable("too few nodes agree on the time to tell whether the token has expired")
         return now

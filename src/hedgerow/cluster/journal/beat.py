@@ -108,9 +108,9 @@ class Rounds:
     async def wait(self) -> None:
         """Return in the next round, or at once if there is no beat."""
         if self.has_beat:
-            due = asyncio.Event()
-            self.join(due.set)
-            await due.wait()
+            due: asyncio.Future[None] = asyncio.Future()
+            self.join(lambda: None if due.done() else due.set_result(None))
+            await due
 
     def _leave(self) -> None:
         waiting, self._waiting = self._waiting, []

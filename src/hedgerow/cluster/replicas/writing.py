@@ -56,7 +56,8 @@ class Writer:
     async def put(self, name: str, data: Bytes) -> None:
         """Fragments of another layout or k do not count, so to change either is to start again."""
         self._haste.earn(len(data))
-        data, away = bytes(data), set[Node]()  # Stragglers outlive the caller's buffer.
+        data = bytes(data)  # Stragglers outlive the caller's buffer.
+        away: set[Node] = set()
         most, may_wait, began, post = NUMBERS, not is_urgent(), monotonic(), self._post
         while True:
             placement = self._placement()

@@ -175,7 +175,9 @@ async def stage(
     commits: Commits, refs: Refs, batch: Batch, is_first_try: bool
 ) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
-    proposals, guards, changes = batch.proposals, dict[str, int](), dict[str, bytes | None]()
+    proposals = batch.proposals
+    guards: dict[str, int] = {}
+    changes: dict[str, bytes | None] = {}
     if merges := [(p.merged, depth) for depth, p in enumerate(proposals, batch.first_depth) if p.merged]:
         are_new = is_first_try and all(proposal.has_guessed for proposal in proposals)
         guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)

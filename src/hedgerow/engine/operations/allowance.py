@@ -63,10 +63,13 @@ async def here_or_by_deputy(
 
     The deputy is told how long that is. Whatever it did settle, a commit or a refusal, is found under the op id.
     """
+    token = _has_deputy.set(has_deputy)
     try:
-        return await _bounded_if(has_deputy, here)
+        return await here()
     except TooSlow as slow:
         needed_seconds = slow.seconds
+    finally:
+        _has_deputy.reset(token)
     with suppress(HedgerowError):
         return await by_deputy(needed_seconds)
     try:
@@ -79,18 +82,11 @@ async def here_or_by_deputy(
 
 async def briefly(here: Callable[[], Awaitable[T]], granted_seconds: float = 0) -> T:
     """Serve another process's request, under short or granted reservations. Nothing says that this one is quicker."""
-    token = _granted_seconds.set(granted_seconds)
+    granted, bounded = _granted_seconds.set(granted_seconds), _has_deputy.set(lambda: True)
     try:
-        return await _bounded_if(lambda: True, here)
+        return await here()
     except TooSlow:
         raise Unavailable("the operation needs a long reservation here too") from None
     finally:
-        _granted_seconds.reset(token)
-
-
-async def _bounded_if(has_deputy: Callable[[], bool], here: Callable[[], Awaitable[T]]) -> T:
-    token = _has_deputy.set(has_deputy)
-    try:
-        return await here()
-    finally:
-        _has_deputy.reset(token)
+        _has_deputy.reset(bounded)
+        _granted_seconds.reset(granted)

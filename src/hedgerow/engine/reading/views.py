@@ -1,9 +1,8 @@
 """`View`: a version that is read many times. What it works out serves every commit that shares a leaf with it."""
 
-from collections.abc import Awaitable, Iterable
+from collections.abc import Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 import numpy as np
 
@@ -16,33 +15,27 @@ from hedgerow.format import tree
 from hedgerow.format.claims import I64
 from hedgerow.format.states import CHECK_SHIFT, check_of
 
-T = TypeVar("T")
-
 _OWN_BYTES = 64 << 10
 _BYTES_PER_COLUMN = 200
 _viewed: ContextVar[set[str]] = ContextVar("viewed")
 
 
-async def unless_collected(engine: Engine, work: Awaitable[T]) -> T:
-    """The work's answer or failure, or `NotFound` if a commit that it viewed has been collected.
+def note_views() -> set[str]:
+    """The commits that this task, and those that it starts, will view from now on."""
+    viewed: set[str] = set()
+    _viewed.set(viewed)
+    return viewed
+
+
+async def require_kept(engine: Engine, viewed: set[str]) -> None:
+    """Call it after the work that viewed these commits, whether that failed or not. It raises if one was collected.
 
     Such a commit may still be cached, while the index has forgotten its segments. It is recorded as gone before any is
     erased, and for ever. So if it is not gone afterwards, it was whole throughout.
     """
-
-    async def require_kept() -> None:
-        for commit_id in sorted(viewed):
-            if not engine.pinned.get(commit_id) and await is_collected(engine, commit_id):
-                raise collected(commit_id) from None
-
-    _viewed.set(viewed := set[str]())
-    try:
-        answer = await work
-    except Exception:
-        await require_kept()
-        raise
-    await require_kept()
-    return answer
+    for commit_id in sorted(viewed):
+        if not engine.pinned.get(commit_id) and await is_collected(engine, commit_id):
+            raise collected(commit_id) from None
 
 
 @dataclass(eq=False)
