@@ -28,7 +28,9 @@ from hedgerow.storage.securing import is_again
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import drop_frames, spawn
 
-CROWD_SHARE = 1 / 3
+CROWD_SHARE, WIDE_CROWD_SHARE = 1 / 3, 1 / 2
+WIDE_MACHINES = 20
+"""With so many, a round costs enough to be worth the longer wait."""
 ENOUGH_PUTS = 32
 """Half of the writes that a front admits at once."""
 SECONDS_A_HOLDER = 0.02
@@ -169,7 +171,8 @@ class Post:
         now, seconds = monotonic(), 0.0
         if self.puts > 1:
             self._overlapped_at = now
-        is_short = len(round.senders) + 1 <= min(CROWD_SHARE * pace.quick, ENOUGH_PUTS)
+        share = WIDE_CROWD_SHARE if len(round.placement.layout.machines) >= WIDE_MACHINES else CROWD_SHARE
+        is_short = len(round.senders) + 1 <= min(share * pace.quick, ENOUGH_PUTS)
         may_wait = may_wait and round is self._open and round.parcel_bytes < PARCEL_BYTES
         if is_short and may_wait and now < self._overlapped_at + COMPANY_SECONDS:
             seconds = self._last_left_at + _most_apart(round.placement) - now
