@@ -111,6 +111,27 @@ static PyObject *join_planes(PyObject *self, PyObject *args) {
     return result;
 }
 
+FOR_EACH_PROCESSOR static void split_all(const u64 *restrict words, size_t count, uint8_t *restrict planes) {
+    for (int plane = 0; plane < 8; plane++)
+        for (size_t i = 0; i < count; i++) planes[plane * count + i] = words[i] >> 8 * plane;
+}
+
+static PyObject *split_planes(PyObject *self, PyObject *args) {
+    Words rows, numbers;
+    if (!PyArg_ParseTuple(args, "O&O&", as_words, &rows, as_words, &numbers)) return NULL;
+    if (rows.count != numbers.count) return misfit();
+    size_t count = rows.count;
+    PyObject *joined = filled(2 * count, 0), *result = joined ? filled(2 * count, 0) : NULL;
+    if (result) {
+        u64 *words = words_of(joined);
+        for (size_t i = 0; i < count; i++) words[i] = at(rows, i) - at(rows, i - !!i), words[count + i] = at(numbers, i);
+        split_all(words, count, (uint8_t *)words_of(result));
+        split_all(words + count, count, (uint8_t *)(words_of(result) + count));
+    }
+    Py_XDECREF(joined);
+    return result;
+}
+
 /* A version's tail as a hash table, and the leaves that were last taken from a dict. */
 #define RECENT_LEAVES 2048
 typedef struct { u64 after, state; } Entry; /* `after` is the number plus 1. */
@@ -187,6 +208,7 @@ static PyObject *note_held(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS},
+                                {"split_planes", split_planes, METH_VARARGS},
                                 {"states_of", states_of, METH_VARARGS}, {"note_held", note_held, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scattered", NULL, -1, methods};
 

@@ -18,6 +18,9 @@ def pick(
 def join_planes(planes: bytes, low: int, /) -> bytearray:
     """The rows, and then the segments' numbers, of a page of a bundle."""
 
+def split_planes(rows: _Words, numbers: _Words, /) -> bytearray:
+    """The reverse of `join_planes`, whose `low` is the first row."""
+
 def states_of(
     numbers: _Words, tail: dict[int, int], leaves: dict[int, _Words | None], leaf_bits: int, /
 ) -> bytearray:

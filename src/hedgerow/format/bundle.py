@@ -111,10 +111,9 @@ def encode_part(epoch: int, entries: Entries) -> tuple[Part, bytes]:
     for start in range(0, count, step):
         rows, numbers, values = entries.slice(start, min(start + step, count))
         # Small differences, with their bytes grouped by significance, compress to about four bytes an entry.
-        planes = np.stack([np.diff(rows, prepend=rows[0]), numbers]).view(np.uint8).reshape(2, -1, 8)
-        packed = pa.compress(planes.transpose(0, 2, 1).tobytes(), "zstd", asbytes=True)
+        packed = pa.compress(_scattered.split_planes(rows, numbers), "zstd", asbytes=True)
         packed = len(packed).to_bytes(4, "little") + packed + bytes(-(len(packed) + 4) % 8)
-        page = packed + values.serialize().to_pybytes()
+        page = b"".join([packed, values.serialize()])
         directory.append(
             (rows[0], rows[-1], offset, offset + len(packed), offset + len(page), xxh3_64_intdigest(page))
         )

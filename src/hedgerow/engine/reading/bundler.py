@@ -301,7 +301,8 @@ class Bundler:
         fence, _, _ = await self._read(producer)
         async with Lease(self._engine.refs) as lease:
             lease.cover(fence.epoch)
-            part, data = await asyncio.to_thread(lambda: encode_part(fence.epoch, Entries.join(entries)))
+            joined = entries[0] if len(entries) == 1 else await asyncio.to_thread(Entries.join, entries)
+            part, data = await asyncio.to_thread(encode_part, fence.epoch, joined)
             await self._engine.objects.put(part.object, data)
             while (await self._engine.refs.get(*fence.guard()))[0]:
                 _, listing, revision = await self._read(producer)
