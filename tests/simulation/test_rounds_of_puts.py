@@ -15,7 +15,7 @@ from hedgerow.cluster.replicas import rounds, tries, writing
 from hedgerow.cluster.replicas.messages import PUT, SKIM
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
-from hedgerow.storage.urgency import putting_urgently
+from hedgerow.storage.urgency import putting_in_background, putting_urgently
 from hedgerow.util.pace import pace
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
@@ -77,6 +77,18 @@ def test_an_urgent_put_takes_its_round_along_at_once():
         with putting_urgently():
             assert await put(world) < 0.02
         assert await waiting < 0.07
+
+    without_repair(0, NINE, story)
+
+
+def test_background_puts_wait_for_their_round_however_many_they_are():
+    async def story(world):
+        await world.start()
+        world.patch(pace, "quick", 1000)
+        await asyncio.gather(put(world), put(world))
+        with putting_in_background():
+            took = await asyncio.gather(*(put(world) for _ in range(2 * rounds.ENOUGH_PUTS)))
+        assert 0.1 < min(took) <= max(took) < 0.2
 
     without_repair(0, NINE, story)
 

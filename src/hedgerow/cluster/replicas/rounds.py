@@ -25,6 +25,7 @@ from hedgerow.storage.cold import is_cold
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
 from hedgerow.storage.securing import is_again
+from hedgerow.storage.urgency import is_background
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import drop_frames, spawn
 
@@ -86,6 +87,8 @@ class Round:
     def __init__(self, post: "Post", placement: Placement) -> None:
         self.post, self.placement = post, placement
         self.senders: list[Sender] = []
+        self.awaited = 0
+        """How many of those a request waits for."""
         self.parcel_bytes = 0
         """Of the largest."""
         self.left_at: float | None = None
@@ -124,7 +127,7 @@ class Round:
         spare_seconds = 0.0
         if self.left_at is None:
             self.left_at = monotonic()
-            if self._has_waited and not self.is_urgent and len(senders) < ENOUGH_PUTS:
+            if self._has_waited and not self.is_urgent and self.awaited < ENOUGH_PUTS:
                 waited = self.left_at - self._opened_at
                 spare_seconds = min(SPARE_SHARE * waited, MOST_SPARE_SHARE * _most_apart(self.placement))
         for parcel in parcels.values():
@@ -167,12 +170,13 @@ class Post:
     def join(self, round: Round, sender: Sender, *, may_wait: bool) -> None:
         """Call it once the put has added its fragments."""
         round.senders.append(sender)
+        round.awaited += not is_background()
         round.is_urgent |= not may_wait
         now, seconds = monotonic(), 0.0
         if self.puts > 1:
             self._overlapped_at = now
         share = WIDE_CROWD_SHARE if len(round.placement.layout.machines) >= WIDE_MACHINES else CROWD_SHARE
-        is_short = len(round.senders) + 1 <= min(share * pace.quick, ENOUGH_PUTS)
+        is_short = round.awaited + 1 <= min(share * pace.quick, ENOUGH_PUTS)
         may_wait = may_wait and round is self._open and round.parcel_bytes < PARCEL_BYTES
         if is_short and may_wait and now < self._overlapped_at + COMPANY_SECONDS:
             seconds = self._last_left_at + _most_apart(round.placement) - now

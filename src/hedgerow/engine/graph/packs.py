@@ -13,7 +13,7 @@ from hedgerow.format import records
 from hedgerow.storage.objects import Bytes, Damaged, Objects, epoch_of, epoch_prefix, is_intact
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.storage.rereading import reread
-from hedgerow.storage.urgency import putting_urgently
+from hedgerow.storage.urgency import is_background, putting_in_background, putting_urgently
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
 RIDING_BYTES = 8 << 10
@@ -51,7 +51,7 @@ class Packs:
 
     async def store(self, name: str, data: bytes) -> None:
         self._own.put(name, True, 1)
-        with putting_urgently():
+        with putting_urgently(not is_background()):
             await self._objects.put(name, data)
 
     async def stage(self, name: str, data: bytes) -> dict[str, bytes]:
@@ -113,7 +113,7 @@ class Packs:
             if len(self._landed) >= _ENOUGH_PACKS:
                 break
         names, self._landed = self._landed, []
-        with suppress(Unavailable):
+        with suppress(Unavailable), putting_in_background():
             await self.move(names)
 
     async def _riding(self, name: str, *beside: str) -> bytes | None:
