@@ -7,8 +7,8 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
+from hedgerow.engine.cells import value_revisions
 from hedgerow.engine.data.segment_log import Log
-from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.reading.passing import Passing
 
@@ -42,7 +42,7 @@ def test_no_value_is_read_and_next_to_nothing_stored(store, tmp_path, monkeypatc
     store.branch("main").import_rows({"id": ["new"]})
     before = stored_bytes(tmp_path)
     with monkeypatch.context() as patch:
-        patch.setattr(Segments, "take", None)
+        patch.setattr(value_revisions, "read", None)
         assert undo(store, how, merged, "fix").removed == ROWS
         assert stored_bytes(tmp_path) - before < 2 * ROWS
         assert store.merge("fix", "main").removed == ROWS

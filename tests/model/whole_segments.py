@@ -17,7 +17,7 @@ from hedgerow.engine.merging import merges
 from hedgerow.engine.notes import revert_screen
 from hedgerow.engine.undoing import erasing
 from hedgerow.format import states
-from hedgerow.format.claims import claimed_addresses
+from hedgerow.format.claims import POSITION_BITS, claimed_addresses
 from hedgerow.format.segment import LINK, addresses_of
 
 _goes_the_long_way = ContextVar("_goes_the_long_way", default=False)
@@ -35,16 +35,25 @@ def _is_unrivalled(found):
     return states.is_unrivalled(found) & (not _goes_the_long_way.get())
 
 
+def _verb(eraser):
+    return "revert" if eraser.new_since else "detach"
+
+
 def watch(monkeypatch, taken: Counter) -> None:
-    async def are_erasable(eraser, found, numbers, work=erasing.Eraser._are_erasable):
-        quick = await work(eraser, found, numbers)
-        assert np.array_equal(quick, await _long_way(work, eraser, found, numbers))
-        is_whole = all([states.is_unrivalled(await it.states(numbers)).all() for it in eraser.standing_in])
-        if quick.any():
-            verb = "revert" if eraser.new_since else "detach"
-            taken[f"{verb} of {'whole' if is_whole else 'contested'} segments"] += 1
-            taken[f"{verb} of several at once"] += len(numbers) > 1
-        return quick
+    async def erase_whole(eraser, producer, keys, rows, sizes, work=erasing.Eraser._erase_whole):
+        stored = np.concatenate(
+            [np.arange(size) + (number << POSITION_BITS) for number, size in sizes.items()]
+        )
+        assert (
+            await eraser._are_erasable(erasing.Values(producer, keys, False, rows.addresses, stored))
+        ).all()
+        taken[f"{_verb(eraser)} of whole segments"] += 1
+        taken[f"{_verb(eraser)} of several at once"] += len(sizes) > 1
+        await work(eraser, producer, keys, rows, sizes)
+
+    async def erase_some(eraser, erased, work=erasing.Eraser._erase_some):
+        taken[f"{_verb(eraser)} of contested segments"] += 1
+        await work(eraser, erased)
 
     async def erased_by(planner, number, segment, work=merges._Planner._erased_by):
         if len(firsts := await work(planner, number, segment)):
@@ -95,9 +104,9 @@ def watch(monkeypatch, taken: Counter) -> None:
         taken["counting pages"] += bool(pages := work(column))
         return pages
 
-    for module in erasing, revert_screen:
-        monkeypatch.setattr(module, "is_unrivalled", _is_unrivalled)
-    monkeypatch.setattr(erasing.Eraser, "_are_erasable", are_erasable)
+    monkeypatch.setattr(revert_screen, "is_unrivalled", _is_unrivalled)
+    monkeypatch.setattr(erasing.Eraser, "_erase_whole", erase_whole)
+    monkeypatch.setattr(erasing.Eraser, "_erase_some", erase_some)
     monkeypatch.setattr(merges._Planner, "_erased_by", erased_by)
     monkeypatch.setattr(revert_screen, "_sole_revisions", sole_revisions)
     monkeypatch.setattr(revert_screen, "_reaches", reaches)

@@ -29,6 +29,7 @@ from hedgerow.values.hashing import (
 )
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
 from hedgerow.values.light import (
+    COUNTING_BYTES,
     LIGHT_TYPES,
     MOST_LIGHT_BYTES,
     PAGE_BYTES,
@@ -37,6 +38,7 @@ from hedgerow.values.light import (
     Light,
     Paged,
     as_array,
+    counting,
     counting_pages,
     length_range,
     light_pages,
@@ -49,6 +51,7 @@ from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
 
 __all__ = [
+    "COUNTING_BYTES",
     "LIGHT_TYPES",
     "MOST_LIGHT_BYTES",
     "PAGE_BYTES",
@@ -75,6 +78,7 @@ __all__ = [
     "canonical",
     "content_names",
     "converted",
+    "counting",
     "counting_pages",
     "differ",
     "equal",

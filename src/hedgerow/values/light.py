@@ -4,7 +4,7 @@ A call to pyarrow costs a busy node more than a hundred values do, so `Light` an
 """
 
 import struct
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Annotated, ClassVar, NamedTuple, TypeAlias
 
 import msgspec
@@ -25,6 +25,8 @@ _KINDS = {type.id: name for name, type in LIGHT_TYPES.items()}
 _WIDTHS = {name: shape(type)[1] for name, type in LIGHT_TYPES.items()} | {"string": 0, "binary": 0}
 _START = np.zeros(1, np.int64)
 _COUNTING, _COUNTING_PAGE = 6, struct.Struct("<IIIq")
+COUNTING_BYTES = _COUNTING_PAGE.size
+"""Any other page of 64-bit integers that is as short has only one."""
 _LEAST_COUNTED = 64
 """With fewer values a page on average, finding the pages would take longer than reading the values."""
 
@@ -133,9 +135,18 @@ def counting_pages(column: Column) -> Paged | None:
     breaks = np.flatnonzero(numbers[1:] != numbers[:-1] + 1) + 1
     if (len(breaks) + 1) * _LEAST_COUNTED > len(numbers):
         return None
-    starts = [0, *breaks.tolist(), len(numbers)]
-    data = b"".join(_COUNTING_PAGE.pack(_COUNTING, b - a, 8, numbers[a]) for a, b in pairwise(starts))
-    return Paged(starts, list(range(0, len(data) + 1, _COUNTING_PAGE.size)), data)
+    bounds = [0, *breaks.tolist(), len(numbers)]
+    return light_pages(counting([(numbers[start], stop - start) for start, stop in pairwise(bounds)]))
+
+
+def counting(runs: list[tuple[int, int]]) -> Light:
+    """A column for a segment, and not for a request. Each run has a first number, and how many count up from it."""
+    pages = b"".join(_COUNTING_PAGE.pack(_COUNTING, count, 8, first) for first, count in runs)
+    starts, offsets = (
+        [0, *accumulate(count for _, count in runs)],
+        [*range(0, len(pages) + 1, COUNTING_BYTES)],
+    )
+    return Light("int64", starts[-1], len(pages), starts, offsets, memoryview(pages))
 
 
 def _encode(array: pa.Array, width: int, page_bytes: int) -> tuple[int, list[int], list[int], memoryview]:

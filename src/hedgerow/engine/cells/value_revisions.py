@@ -25,7 +25,7 @@ from hedgerow.engine.rules import merge_rules, stored_cells
 from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.engine.rules.shapes import Input
-from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Mask, joined, run_starts
+from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Mask, distinct, joined, run_starts
 from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL, LINK, Segment
 
@@ -145,13 +145,17 @@ async def are_all_first(segments: Segments, segment: Segment) -> bool:
     return not segment.is_removal and len((await segments.header(segment)).columns) == len(segment.keys)
 
 
-async def firsts_followed(segments: Segments, segment: Segment) -> I64:
+async def firsts_followed(segments: Segments, number: int, segment: Segment) -> I64:
     """If it only removes or replaces the values of some segments of first revisions, those, and else none."""
-    if segment.has_cells or len((await segments.header(segment)).columns) != 2 * len(segment.keys):
+    columns, found = (await segments.header(segment)).columns, []
+    if columns.keys() != {key + end for key in segment.keys for end in ("", LINK)}:
         return NO_SEGMENTS
-    found = []
-    for column in (await segments.read(segment, {key + LINK: pa.int64() for key in segment.keys})).values():
-        if column.null_count or (links := column.to_numpy()).min() <= 0 or links.max() >= _AFTER_REMOVALS:
+    for name in (key + LINK for key in segment.keys):
+        starts, at = np.array(columns[name].starts), np.arange(segment.size)
+        if (np.diff(columns[name].offsets) == values.COUNTING_BYTES).all():  # The ends of each page tell all.
+            at = distinct(np.append(starts[:-1], starts[1:] - 1))
+        links = (await segments.take(at + (number << POSITION_BITS), {name: pa.int64()}))[name]
+        if (links := links.fill_null(0).to_numpy()).min() <= 0 or links.max() >= _AFTER_REMOVALS:
             return NO_SEGMENTS
         found.append((numbers := links >> POSITION_BITS)[run_starts(numbers)])
     followed = await segments.entries(joined(found).tolist())

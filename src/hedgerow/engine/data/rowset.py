@@ -7,7 +7,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.format.claims import I64, POSITION_MASK, U64, Claims, run_starts, set_bits, word_keys
+from hedgerow.format.claims import (
+    I64,
+    POSITION_MASK,
+    U64,
+    Claims,
+    claimed_addresses,
+    run_starts,
+    set_bits,
+    word_keys,
+)
 
 _ALL = ~np.uint64(0)
 
@@ -37,6 +46,12 @@ class RowSet:
         return cls._united(ranges(starts >> 6, counts), masks)
 
     @classmethod
+    def claimed(cls, producer: str, claims: Claims) -> "RowSet":
+        """The inverse of `claims`."""
+        starts = claimed_addresses(producer, claims._replace(details=np.ones_like(claims.details)))
+        return cls(starts >> 6, claims.details)
+
+    @classmethod
     def union(cls, sets: Sequence["RowSet"]) -> "RowSet":
         words = np.concatenate([np.zeros(0, np.int64), *(each.words for each in sets)])
         masks = np.concatenate([np.zeros(0, np.uint64), *(each.masks for each in sets)])
@@ -57,6 +72,15 @@ class RowSet:
     def before(self) -> I64:
         """How many rows come before each word, and then how many there are."""
         return np.concatenate([[0], np.cumsum(np.bitwise_count(self.masks), dtype=np.int64)])
+
+    @property
+    def first(self) -> int:
+        bits = int(self.masks[0])
+        return int(self.words[0]) << 6 | (bits & -bits).bit_length() - 1
+
+    @property
+    def last(self) -> int:
+        return int(self.words[-1]) << 6 | int(self.masks[-1]).bit_length() - 1
 
     def __len__(self) -> int:
         return int(self.before[-1])

@@ -266,13 +266,16 @@ class Draft:
         self,
         producer: str | None,
         keys: Iterable[str],
-        columns: Mapping[str, pa.Array],
+        columns: Mapping[str, values.Column],
         claims: Claims,
         is_removal: bool = False,
+        known_rivals: I64 | None = None,
     ) -> Staged:
         about = self.attempt, self.fence, self.order, self.target.manifest.last
         with putting_urgently(bool(self.source_id)):
-            staged = await staging.stage(*about, producer, keys, columns, claims, is_removal, self.derivation)
+            staged = await staging.stage(
+                *about, producer, keys, columns, claims, is_removal, self.derivation, known_rivals
+            )
         return self.adopt(staged, columns)
 
     def adopt(self, staged: Staged, columns: Mapping[str, pa.Array]) -> Staged:

@@ -36,6 +36,7 @@ async def stage(
     claims: Claims,
     is_removal: bool = False,
     derivation: Derivation | None = None,
+    known_rivals: I64 | None = None,
 ) -> Staged:
     """`last` is that of the version on which the operation plans."""
     engine = attempt.engine
@@ -53,6 +54,8 @@ async def stage(
         raise Stale
     order.noted[number] = revision
     engine.log.remember(number, segment)
+    if known_rivals is not None:
+        return Staged(number, segment, known_rivals)
     met = await engine.index.overlapping(number, segment, claims, max(number - 1, last))
     if not met or met == [number]:
         return Staged(number, segment, NO_SEGMENTS)

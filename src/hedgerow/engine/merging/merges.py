@@ -378,7 +378,7 @@ class _Planner:
         ours, theirs = self._states[number]
         if not segment.is_removal or ours & (MASKED | SHADOWS) or theirs & LIVE or self._draft.moves.carried:
             return NO_SEGMENTS
-        firsts = await value_revisions.firsts_followed(self._engine.segments, segment)
+        firsts = await value_revisions.firsts_followed(self._engine.segments, number, segment)
         are_known = await self._source.states(firsts) & SEEN != 0
         return (
             firsts

@@ -132,13 +132,13 @@ async def _sole_revisions(
     It also returns the other written ones, whose cells must be looked up.
     """
 
-    async def followed(segment: Segment) -> list[int]:
-        if segment.claims_ids or not segment.is_removal:
+    async def followed(number: int) -> list[int]:
+        if (segment := written[number]).claims_ids or not segment.is_removal:
             return []
-        numbers = await value_revisions.firsts_followed(engine.segments, segment)
+        numbers = await value_revisions.firsts_followed(engine.segments, number, segment)
         return numbers.tolist() if is_unrivalled(await version.states(numbers)).all() else []
 
-    found = dict(zip(written, await map_limited(followed, written.values()), strict=True))
+    found = dict(zip(written, await map_limited(followed, written), strict=True))
     return list(chain(*found.values())), {
         number: each for number, each in written.items() if not found[number]
     }
