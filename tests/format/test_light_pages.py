@@ -82,7 +82,7 @@ def test_any_runs_read_as_they_were_written(name, page_bytes):
 def test_long_runs_of_links_take_a_page_each():
     array = pa.array([*range(1 << 61, (1 << 61) + 100), *range(-70, 70), 5])
     starts, offsets, data = values.counting_pages(array)
-    pages = [(starts[i], starts[i + 1], data[offsets[i] : offsets[i + 1]]) for i in range(len(starts) - 1)]
+    pages = [(starts[i], starts[i + 1], bytes(data[offsets[i] : offsets[i + 1]])) for i in range(3)]
     assert [(page[0], len(page)) for _, _, page in pages] == [(COUNTING, 20)] * 3
     assert pa.concat_arrays([read_page(page, pa.schema([("", array.type)])) for _, _, page in pages]) == array
     assert read(array.type, pages, [230, 98], [11, 4]) == pa.concat_arrays([array[230:], array[98:102]])

@@ -36,7 +36,8 @@ class WholeKeys(WithSubsets):
         fresh = [id for id in self.heads[name].content.rows if (id, producer) not in self.used]
         if not fresh or self.rng.random() < 0.15:
             return super().attach(name)
-        ids, keys = self.some(fresh), [key for owner, key in COLUMNS if owner == producer][:width]
+        ids = sorted(fresh)[: self.rng.randint(1, 3)] if self.rng.random() < 0.7 else self.some(fresh)
+        keys = [key for owner, key in COLUMNS if owner == producer][:width]
         self.used |= {(id, producer) for id in ids}
         self.write(name, self.write_keys, {(id, producer, key): "x" for id in ids for key in keys}, False)
 

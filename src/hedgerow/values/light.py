@@ -146,7 +146,7 @@ def counting(runs: list[tuple[int, int]]) -> Light:
         [0, *accumulate(count for _, count in runs)],
         [*range(0, len(pages) + 1, COUNTING_BYTES)],
     )
-    return Light("int64", starts[-1], len(pages), starts, offsets, memoryview(pages))
+    return Light("int64", starts[-1], 8 * starts[-1], starts, offsets, memoryview(pages))
 
 
 def _encode(array: pa.Array, width: int, page_bytes: int) -> tuple[int, list[int], list[int], memoryview]:
