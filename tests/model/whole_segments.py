@@ -3,6 +3,7 @@
 `pytest -p whole_segments` does so under any tests that run the engine in their own process.
 """
 
+import math
 from collections import Counter
 from contextvars import ContextVar
 
@@ -12,6 +13,7 @@ import pytest
 
 from hedgerow import values
 from hedgerow.engine.branching import subsets
+from hedgerow.engine.branching.growing import GrowingTree
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.merging import merges
 from hedgerow.engine.notes import revert_screen
@@ -79,12 +81,12 @@ def watch(monkeypatch, taken: Counter) -> None:
         assert min(quick, default=np.inf) <= min(await _long_way(work, *args), default=np.inf)
         return quick
 
-    async def build(subset, work=subsets._Subset.build):
-        about = subset._attempt, subset._epoch, subset._source, (subset._chosen, subset._forgotten)
-        quick = await work(subset)
-        taken["subset by the index" if subset._found is not None else "subset by all segments"] += 1
-        if subset._found is not None and subset._source.manifest.last:
-            slow = await _long_way(work, subsets._Subset(*about))
+    async def build(subset, grown, work=subsets._Subset.build, **how):
+        quick = await work(subset, grown, **how)
+        taken["subset by the index" if subset._few else "subset by all segments"] += 1
+        if subset._few and subset._source.manifest.last:
+            again = subsets._Subset(subset._engine, subset._source, (subset._chosen, subset._forgotten))
+            slow = await work(await _long_way(again.prepared), GrowingTree(None, 0, math.inf))
             assert (quick.manifest.rows, quick.manifest.counts) == (slow.manifest.rows, slow.manifest.counts)
             numbers = np.arange(subset._source.manifest.last + 1)
             found = await quick.states(numbers)

@@ -1,4 +1,7 @@
-"""Sends an operation on to a front of the leader's node, as its client would. A leader that is slow resigns."""
+"""Sends an operation on to a front of the leader's node, as its client would. A leader that is slow resigns.
+
+It also asks other fronts for help with a large subset.
+"""
 
 import asyncio
 import math
@@ -6,6 +9,7 @@ import random
 import re
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
@@ -15,8 +19,10 @@ from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.engine.coordination.helpers import Helper, Task
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
+from hedgerow.service.questions import task_request
 from hedgerow.util.threads import Pool
 from hedgerow.values import Data
 
@@ -31,6 +37,7 @@ _TRIAL_SHARE = 1 / 4
 """Of the reservation that the sender would need. So it does the work only if it is not far slower than the others."""
 _AT_ONCE = 4
 """In an overload every front is slow, and the leader's node must not get all their work."""
+_HELPERS_A_NODE, _MOST_HELPERS = 3, 24
 
 
 class Deputy:
@@ -42,6 +49,7 @@ class Deputy:
         self._leader = leader
         self._nodes = nodes
         self._threads = Pool(_AT_ONCE)
+        self._asking = Pool(_MOST_HELPERS)
 
     def exists(self) -> bool:
         leader = self._leader()
@@ -53,6 +61,17 @@ class Deputy:
         return await asyncio.get_running_loop().run_in_executor(
             self._threads, self._hand_over, token, request, data, needed_seconds
         )
+
+    def helpers(self, token: str) -> list[Helper]:
+        """Fronts of all nodes, which work out parts of an answer for the caller with this token."""
+
+        async def ask(node: Node, task: Task, part: int) -> object:
+            request = task_request(task, part)
+            send = partial(self._send, node, HANDED_OVER, token, request, None)
+            return await asyncio.get_running_loop().run_in_executor(self._asking, send)
+
+        nodes = random.sample(nodes := self._nodes(), len(nodes)) * _HELPERS_A_NODE
+        return [partial(ask, node) for node in nodes[:_MOST_HELPERS]]
 
     def _hand_over(
         self, token: str, request: Request[Any], data: Data | None, needed_seconds: float

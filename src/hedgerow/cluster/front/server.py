@@ -46,6 +46,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.collect.lost_parts import Past
 from hedgerow.engine import identity
+from hedgerow.engine.coordination import helpers
 from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
@@ -372,6 +373,8 @@ class Front:
         if not http.is_open:
             raise Unavailable("the client has stopped waiting")
         caller_waits.set(http.client_waits)
+        if request_class == "question":  # Helpers ask no others, so no fronts can wait for each other.
+            helpers.available.set(self._deputy.helpers(head.token) if is_operation else ())
         if request_class == "scan":
             await pace.give_way()
             if isinstance(request, ReadRanges):

@@ -6,11 +6,13 @@ from typing import NamedTuple
 import numpy as np
 
 from hedgerow.engine.cells import lookup
+from hedgerow.engine.coordination import helpers
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.address_set import AddressSet
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import addresses_at, held_positions
+from hedgerow.filters.filter import Filter
 from hedgerow.format.claims import POSITION_BITS, Claims
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import MAX_ROWS
@@ -25,8 +27,10 @@ class Choice(NamedTuple):
 
 async def by_filter(engine: Engine, commit_id: Pointer, source: Version, where: bytes) -> Choice:
     passing, chosen = await Passing.of(engine, commit_id, source, where), AddressSet()
-    async for positions in passing.positions():
-        await chosen.add(await addresses_at(source, positions))
+    is_named = Filter.decode(where).ids is not None
+    with helpers.helping(helpers.Task("filter", commit_id, where), 0 if is_named else passing.parts):
+        async for positions in passing.positions():
+            await chosen.add(await addresses_at(source, positions))
     return Choice(chosen, AddressSet())
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, run_starts
 
 _SEGMENTS_A_STEP = 256
+_SEGMENT_BYTES = 200
 
 
 class AddressSet:
@@ -33,6 +34,10 @@ class AddressSet:
             self._count += len(own)
             if done % _SEGMENTS_A_STEP == 0:
                 await asyncio.sleep(0)
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self._bits) + _SEGMENT_BYTES * len(self._places)
 
     @property
     def segments(self) -> I64:
