@@ -16,7 +16,9 @@ NO_CUTS = np.zeros(0, np.int64)
 
 
 def cuts_of(held: Mask) -> I64:
-    return np.flatnonzero(np.diff(held, prepend=False, append=False))
+    padded = np.zeros(len(held) + 2, bool)
+    padded[1:-1] = held
+    return (padded[1:] != padded[:-1]).nonzero()[0]
 
 
 def holds(cuts: I64, positions: I64) -> Mask:
@@ -39,7 +41,8 @@ def between(cuts: I64, start: int, stop: int) -> I64:
 
 
 def encode(cuts: I64) -> bytes:
-    steps = np.diff(cuts, prepend=0).astype("<u4")
+    steps = cuts.astype("<u4")
+    steps[1:] = cuts[1:] - cuts[:-1]
     planes = steps.view(np.uint8).reshape(-1, 4).T.tobytes()
     return len(cuts).to_bytes(4, "little") + bytes(pa.compress(planes, "zstd", asbytes=True))
 

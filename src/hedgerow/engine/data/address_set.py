@@ -63,7 +63,7 @@ class AddressSet:
         numbers, positions = addresses >> POSITION_BITS, addresses & POSITION_MASK
         firsts, table = run_starts(numbers), self._ordered()
         met, starts, lengths = table[:, table[0].searchsorted(numbers[firsts])]
-        repeats = np.diff(firsts, append=len(numbers))
+        repeats = np.concatenate((firsts[1:], [len(numbers)])) - firsts
         is_within = positions < np.repeat(lengths * (met == numbers[firsts]), repeats)
         at = (np.repeat(starts, repeats) + positions) * is_within
         found: Mask = np.frombuffer(self._bits, np.uint8)[at >> 3] >> (at & 7).astype(np.uint8) & 1 != 0

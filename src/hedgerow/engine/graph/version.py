@@ -155,8 +155,8 @@ class Version:
 
     async def held(self, number: int, size: int) -> Mask:
         """Whether each position of a segment is held."""
-        cuts = await self.cuts(number, size)
-        return np.repeat(np.arange(len(cuts) + 1) & 1 != 0, np.diff(cuts, prepend=0, append=size))
+        bounds = np.concatenate(([0], await self.cuts(number, size), [size]))
+        return (np.arange(len(bounds) - 1) & 1 != 0).repeat(bounds[1:] - bounds[:-1])
 
     async def leaves_apart(self, other: "Version") -> list[int]:
         """In order, the leaves that it may not share with the other version."""
