@@ -30,6 +30,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [lineage](lineage.md) | A commit shares a growing set of its sources, functions and filters with its parent. | Stands |
 | [subsets](subsets.md) | A subset has seen only what it holds. | In part: it now keeps removals too. |
 | [subsets-keep-removals](subsets-keep-removals.md) | A subset keeps removals, a revert needs its whole commit, and a detach takes what the branch has. | Stands |
+| [subsets-by-the-index](subsets-by-the-index.md) | A small subset asks the index for its values, and fronts divide a large one. | Stands |
+| [undoing-whole-keys](undoing-whole-keys.md) | A whole key is undone by ordinary removals, whose links count up. | Stands |
 | [a-withdrawal-is-a-marked-removal](a-withdrawal-is-a-marked-removal.md) | A withdrawn id stays out of imports, merges and reverts. | Stands |
 | [times-follow-landings](times-follow-landings.md) | A write and a removal are dated in the order in which they land. | Stands |
 | [a-place-is-part-of-the-payload](a-place-is-part-of-the-payload.md) | A row that moves in its recording loses its keys. | Stands |
