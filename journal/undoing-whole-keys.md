@@ -2,7 +2,7 @@
 
 **Problem.** Reverting a key of 2 million values took 6.6 s, where its merge took 0.03. Beside jobs on other keys it took 21 s, and held one for 7. That is 44 minutes at 800 million.
 
-A profile found four costs. The revert hashed each value on three sides, to learn that nothing had changed. It stored 8 bytes of link for each. It then looked each cell up again, for the revert's reach.
+The code showed four costs. The revert hashed each value on three sides, to learn that nothing had changed. It stored 8 bytes of link for each. It then looked each cell up again, for the revert's reach.
 And its plan rested on the count of all attaches, so any job spoiled it, and its reservation held them all.
 
 ## Options

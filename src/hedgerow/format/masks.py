@@ -18,7 +18,8 @@ NO_CUTS = np.zeros(0, np.int64)
 def cuts_of(held: Mask) -> I64:
     padded = np.zeros(len(held) + 2, bool)
     padded[1:-1] = held
-    return (padded[1:] != padded[:-1]).nonzero()[0]
+    found: I64 = (padded[1:] != padded[:-1]).nonzero()[0]
+    return found
 
 
 def holds(cuts: I64, positions: I64) -> Mask:

@@ -156,7 +156,8 @@ class Version:
     async def held(self, number: int, size: int) -> Mask:
         """Whether each position of a segment is held."""
         bounds = np.concatenate(([0], await self.cuts(number, size), [size]))
-        return (np.arange(len(bounds) - 1) & 1 != 0).repeat(bounds[1:] - bounds[:-1])
+        held: Mask = (np.arange(len(bounds) - 1) & 1 != 0).repeat(bounds[1:] - bounds[:-1])
+        return held
 
     async def leaves_apart(self, other: "Version") -> list[int]:
         """In order, the leaves that it may not share with the other version."""
