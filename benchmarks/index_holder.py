@@ -1,6 +1,6 @@
 """The CPU that a cycle costs a first holder and a standby of one share of four, with no network.
 
-    python benchmarks/index_holder.py FOLDER MILLIONS_OF_ROWS [CYCLES [ROLE...]]
+    python benchmarks/index_holder.py FOLDER MILLIONS_OF_ROWS [CYCLES [CYCLES_A_SECOND [ROLE...]]]
 
 The messages are made beforehand, with the rows and the mix of `hedgerow bench`, and every answer is checked.
 The share's files take 3.5 bytes for each row of the store, and the messages 40 kB a cycle.
@@ -32,7 +32,7 @@ from hedgerow.index.shard import Shard
 
 SHARES, SLOTS, ROWS = 4, 0xFF, 10_000
 OWN_ROWS = ROWS // SHARES
-RATE, ROUND_CYCLES, MESSAGE_CYCLES, STANDBY_ROUNDS = 1500, 60, 5, 4
+ROUND_CYCLES, MESSAGE_CYCLES, STANDBY_ROUNDS = 60, 5, 4
 
 
 def ids_of(rows):
@@ -118,7 +118,7 @@ async def settle(shard):
         await asyncio.wait(jobs)
 
 
-async def hold(role, log, folder, rounds):
+async def hold(role, log, folder, rounds, rate):
     log.end = len(log.entries) - len(rounds) * ROUND_CYCLES
     feed = HearingFeed(log, SLOTS, None)
     shard = Shard(folder, feed, SLOTS, is_lasting=True)
@@ -142,7 +142,8 @@ async def hold(role, log, folder, rounds):
                 feed.hear(decode(body).claims)
             if at % STANDBY_ROUNDS == 0 or at == len(rounds):
                 await shard.reach(log.end)
-        await asyncio.sleep(began[0] + at * ROUND_CYCLES / RATE - loop.time())
+        await asyncio.sleep(began[0] + at * ROUND_CYCLES / rate - loop.time())
+    made = len(rounds) * ROUND_CYCLES / (loop.time() - began[0])
     if shard._cover.open_table:
         shard._cover.open_table.is_sealed = True
         shard._arrange()
@@ -150,7 +151,9 @@ async def hold(role, log, folder, rounds):
     await settle(shard)
     cycles = len(rounds) * ROUND_CYCLES
     spent = (time.process_time() - began[1]) / cycles * 1e6, (time.thread_time() - began[2]) / cycles * 1e6
-    print(f"{role}: {spent[0]:.0f} µs a cycle, {spent[1]:.0f} on its loop", flush=True)
+    print(
+        f"{role}: {spent[0]:.0f} µs a cycle, {spent[1]:.0f} on its loop, at {made:.0f} a second", flush=True
+    )
     for answers, sought in answered:
         assert all(len(it) <= 1 for it in answers.rivals)
         for found, (places, rows) in zip(answers.probes, sought, strict=True):
@@ -159,7 +162,7 @@ async def hold(role, log, folder, rounds):
     return spent[0] * (1 if role == "first" else 2)
 
 
-def main(parent, millions, cycles=12_000, *roles):
+def main(parent, millions, cycles=12_000, rate=1500, *roles):
     log, rows, total = Log(), int(millions) * 10**6, 0
     with tempfile.TemporaryDirectory(dir=parent) as name:
         load(log, loaded := Path(name), rows)
@@ -170,7 +173,7 @@ def main(parent, millions, cycles=12_000, *roles):
             with tempfile.TemporaryDirectory(dir=parent) as folder:
                 for path in loaded.iterdir():
                     Path(folder, path.name).hardlink_to(path)
-                total += uvloop.run(hold(role, log, Path(folder), rounds))
+                total += uvloop.run(hold(role, log, Path(folder), rounds, int(rate)))
             gc.collect()
             table.free_spare()
     print(f"{SHARES * total / 1e3:.2f} ms a cycle for all shares, with two standbys each")
