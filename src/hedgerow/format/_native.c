@@ -325,17 +325,6 @@ typedef struct { const u8 *first; Py_ssize_t step; } Column;
 static inline Column column_of(const Py_buffer *view) { return (Column){view->buf, view->obj && view->ndim == 1 ? view->strides[0] : 0}; }
 static inline u64 word_in(Column column, size_t i) { return u64_at(column.first + i * column.step); }
 
-/* As `put_number`, with no branch on a length that nobody can guess. It may write eight bytes. */
-static inline u8 *put_any_number(u8 *to, u64 number) {
-    if (number >> 56) return put_number(to, number);
-    u64 more = (63 - __builtin_clzll(number | 1)) * 37 >> 8; /* That divides by seven. */
-    number = (number & 0xFFFFFFF) | (number & 0xFFFFFFF0000000) << 4;
-    number = (number & 0x00003FFF00003FFF) | (number & 0x0FFFC0000FFFC000) << 2;
-    number = (number & 0x007F007F007F007F) | (number & 0x3F803F803F803F80) << 1;
-    number |= 0x8080808080808080 & ((1ULL << 8 * more) - 1);
-    return memcpy(to, &number, 8), to + more + 1;
-}
-
 /* After their count come the matches, in the order of their queries. Each is the signed step to its address, above a bit
  * that is set unless its query follows the last. Then come the step to such a query, and a value's bits. */
 static PyObject *squeeze_matches(PyObject *self, PyObject *args) {
@@ -363,7 +352,7 @@ static PyObject *squeeze_matches(PyObject *self, PyObject *args) {
         for (size_t i = 0; i < count; i++) {
             u64 at = order[i], query = word_in(queries, at), address = word_in(addresses, at), skips = query - last_query != 1;
             u64 step = (address - last_address) << 1 ^ -(u64)(address < last_address);
-            to = put_any_number(to, step << 1 | skips);
+            to = put_number(to, step << 1 | skips);
             if (skips) to = put_number(to, query - last_query);
             if (!exact) to = put_bits(to, word_in(details, at));
             last_query = query, last_address = address;

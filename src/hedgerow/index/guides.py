@@ -53,7 +53,7 @@ class Guide:
     def deal(self, runs: Sequence[Run]) -> dict[Run, Lanes]:
         """Runs of the same segments, which a large merge makes for each slot, share a lane."""
         groups = _by_segments(runs)
-        lanes = [self.take_lane(sum(run.id_count for run in group)) for group in groups]
+        lanes = [self.take_lane(_ids_in(group)) for group in groups]
         return {run: lane for group, lane in zip(groups, lanes, strict=True) for run in group}
 
     def fill(self, lanes: dict[Run, Lanes]) -> None:
@@ -99,11 +99,13 @@ class Guides:
         if not (due := [run for run in fit if not run.lane and run.first >= self._least_first]):
             return False
         guide, least_first = self._guide, self._least_first
-        if not guide or not guide.has_room(sum(run.id_count for run in due), len(_by_segments(due))):
+        if not guide or not guide.has_room(_ids_in(due), len(_by_segments(due))):
             if len(fit) < _LEAST_RUNS:
                 return False
             guide, due = self._larger(fit)
             least_first = min((run.first for run in due), default=fit[-1].first + 1)
+        if self._guide in (None, guide):  # After a start, many small runs need not wait for a few large ones.
+            due = _smallest(due)
         await asyncio.to_thread(guide.fill, lanes := guide.deal(due))
         self._guide, self._least_first = guide, least_first
         for run in whole_runs():
@@ -115,7 +117,7 @@ class Guides:
         most_ids = int(memory.total_bytes() * _MEMORY_SHARE) // _ID_BYTES
         chosen, ids = list[Run](), 0
         for group in _by_segments(runs)[::-1][: LANES * 3 // 4]:
-            if ids + (more := sum(run.id_count for run in group)) > most_ids * 3 // 4:
+            if ids + (more := _ids_in(group)) > most_ids * 3 // 4:
                 break
             chosen, ids = chosen + group, ids + more
         least, step = (count * table.FULL_CLAIMS for count in (_LEAST_TABLES, _STEP_TABLES))
@@ -124,6 +126,20 @@ class Guides:
 
     def _is_current(self, lane: Lanes) -> bool:
         return bool(self._guide and lane and lane[0] is self._guide.native)
+
+
+def _smallest(runs: Iterable[Run]) -> list[Run]:
+    """As many as are added within a second or so, and at least one."""
+    chosen, left = list[Run](), 2 * _LEAST_TABLES * table.FULL_CLAIMS
+    for group in sorted(_by_segments(runs), key=_ids_in):
+        if (left := left - _ids_in(group)) < 0 and chosen:
+            break
+        chosen += group
+    return chosen
+
+
+def _ids_in(runs: Iterable[Run]) -> int:
+    return sum(run.id_count for run in runs)
 
 
 def _by_segments(runs: Iterable[Run]) -> list[list[Run]]:
