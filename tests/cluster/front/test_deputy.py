@@ -118,3 +118,39 @@ def test_a_third_node_stands_in_for_the_leaders_but_only_briefly(cluster, tmp_pa
         assert trunk.import_rows({"id": ["a"]}, message=name).added == 1
         assert trunk.import_rows({"id": ["b"]}, message="all").added == 1
     assert not any("as long as it likes" in log.read_text() for log in (tmp_path / "cluster").glob("*.log"))
+
+
+DIVIDED = """
+import asyncio, pathlib, sys
+
+if sys.orig_argv[-1] == "template":
+    from hedgerow.engine.branching import subsets
+
+    workers = pathlib.Path(__file__).with_name("workers")
+
+    async def work(self, part, work=subsets._Subset.work):
+        found = await work(self, part)
+        (workers / sys.orig_argv[-2]).touch()
+        return found
+
+    async def build(self, *args, build=subsets._Subset.build, **how):
+        while not {each.name for each in workers.iterdir()} - {sys.orig_argv[-2]}:
+            await asyncio.sleep(0.01)
+        return await build(self, *args, **how)
+
+    subsets._Subset.work, subsets._Subset.build = work, build
+    subsets.MAX_ROWS, subsets._POSITIONS_A_PART, subsets._SEGMENTS_AT_ONCE = 0, 1, 1
+"""
+
+
+@pytest.mark.parametrize("cluster", [DIVIDED], ids=["divided"], indirect=True)
+def test_other_nodes_work_out_parts_of_a_large_subset(cluster, tmp_path):
+    """The node that makes it waits here until another has, which it otherwise never does."""
+    (tmp_path / "workers").mkdir()
+    store, ids = hedgerow.connect(cluster["url"], cluster["token"]), [f"s{n}" for n in range(60)]
+    (trunk := store.create_branch("main")).import_rows({"id": ids, "n": range(60)})
+    for first in range(20):
+        trunk.attach("p", {"id": ids[first::20], "k": range(first, 60, 20)})
+    made = store.pin("main", "most", where="n > 12")
+    assert made.scan().read_all() == store.snapshot("main").scan(where="n > 12").read_all()
+    assert made.keys() == {"p/k": 47}
