@@ -60,6 +60,16 @@ def test_a_shard_outgrows_its_guides_within_its_memory(tmp_path, monkeypatch, me
     assert any(are_guided) and all(are_guided) == (memory_bytes > 30_000)
 
 
+def test_an_old_run_that_comes_late_gets_a_lane(tmp_path, monkeypatch):
+    """As one does that was damaged, or is still being copied."""
+    monkeypatch.setattr(guides, "guided_sizes", lambda: range(1, 100))
+    rng, kept = np.random.default_rng(0), guides.Guides(ALL)
+    runs = [write(tmp_path, [table_of(number, [some_claims(rng, 50)])]) for number in (1, 3, 5)]
+    assert asyncio.run(kept.extend(lambda: runs[1:]))
+    assert asyncio.run(kept.extend(lambda: runs))
+    assert all(each.lane for each in runs)
+
+
 def squeezed(claims):
     producer = None if claims.exact else "p"
     return Squeezed.of(producer, squeeze(producer, pack_claims(claims)[0], ALL), claims.size)

@@ -103,7 +103,7 @@ class Guides:
             if len(fit) < _LEAST_RUNS:
                 return False
             guide, due = self._larger(fit)
-            least_first = min((run.first for run in due), default=fit[-1].first + 1)
+            least_first = max((run.first + 1 for run in {*fit} - {*due}), default=0)
         if self._guide in (None, guide):  # After a start, many small runs need not wait for a few large ones.
             due = _smallest(due)
         await asyncio.to_thread(guide.fill, lanes := guide.deal(due))
