@@ -11,6 +11,7 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.msgpack import decode
 from xxhash import xxh3_64_intdigest as checksum
+from xxhash import xxh32_intdigest
 
 U64 = 2**64 - 1
 LIVE, MASKED = 1 << 17, 1 << 39
@@ -23,8 +24,21 @@ class Folder:
             self.refs = dict(database.execute("SELECT key, value FROM refs"))
         self.version, _, self.secret, *_ = decode(self.refs["store"])
         self.log = {}
-        for first, entries, *_ in self.under("log/").values():
+        parts = dict(self.shelved()) | {int(last): part for last, part in self.under("log/").items()}
+        for _, (first, entries, *_) in sorted(parts.items(), reverse=True):
             self.log.update(enumerate(self.inline(entries), first))
+
+    def shelved(self):
+        """The records on the shelves, each with the number of its last entry."""
+        for first, ((name,), blocks, slot_bytes, oldest, newest, *_) in self.under("root/log/").items():
+            data = self.object(name)
+            assert data.startswith(b"hedgeshf") and len(data) == 8 + blocks * slot_bytes
+            for count, at in enumerate(range(8, len(data), slot_bytes), 1):
+                length, sum = struct.unpack_from("<II", data, at)
+                record, rest = data[at + 8 : at + 8 + length], data[at + 8 + length : at + slot_bytes]
+                assert xxh32_intdigest(record) == sum and not any(rest)
+                assert oldest <= int(decode(record)[1][:8], 16) <= newest
+                yield int(first) + 512 * count - 1, decode(record)
 
     def under(self, prefix):
         return {k.removeprefix(prefix): v and decode(v) for k, v in self.refs.items() if k.startswith(prefix)}

@@ -26,6 +26,7 @@ from hedgerow.engine.graph import packs
 from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
 from hedgerow.errors import Unavailable
+from hedgerow.format import shelves
 from hedgerow.index import workshop
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
@@ -47,6 +48,7 @@ SMALL_SIZES = [
     (keys, "_FIRST_PAGE_KEYS", 1),
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
+    (shelves, "ENTRIES", 16),
     (ledger, "_INLINE_BYTES", 150),
     (check, "_PACKS_A_STEP", 9),
     (counts, "INLINE_KEYS", 20),

@@ -6,11 +6,14 @@ no ref holds too. But records can be lost, so the packs are also followed from t
 
 from collections.abc import AsyncIterator, Iterable, Sequence
 from functools import lru_cache
+from itertools import islice
 from typing import Protocol, cast
 
 import pyarrow as pa
 
+from hedgerow.backup import log
 from hedgerow.backup.cut import Cut
+from hedgerow.backup.log import Readable
 from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.collect.mark import Mark
 from hedgerow.engine.data.segment_log import Log
@@ -20,15 +23,12 @@ from hedgerow.errors import HedgerowError
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import read_op
-from hedgerow.format.records import LogPart, Ref, Root, SortedTable, decode
+from hedgerow.format.records import Ref, Root, SortedTable, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, epoch_of
 
+_BLOCKS_AT_ONCE = 4096
 _ARCHIVE_COLUMNS = {"key": pa.string(), "value": pa.binary()}
-
-
-class Readable(Protocol):
-    async def get(self, name: str, span: Span | None = None) -> Bytes: ...
 
 
 class Copy(Readable, Protocol):
@@ -43,12 +43,6 @@ class Copy(Readable, Protocol):
 async def table_objects(objects: Readable, tables: Iterable[SortedTable]) -> list[str]:
     reader = SortedTables(cast(Objects, objects))
     return [name for table in tables async for names in reader.objects(table.root) for name in names]
-
-
-async def entries(objects: Readable, part: LogPart) -> list[tuple[int, Segment | None]]:
-    held = part.entries
-    listed = decode(await objects.get(held), type=list[Segment | None]) if isinstance(held, str) else held
-    return list(enumerate(listed, part.first))
 
 
 async def archived(objects: Readable, segment: Segment) -> Iterable[tuple[str, bytes]]:
@@ -146,20 +140,25 @@ class Walk:
 
     async def _follow_log(self) -> list[Segment]:
         """Returns the new segments of the archive. Parts may overlap and disagree, so each one is read."""
-        parts = [decode(value, type=LogPart) for _, value in self._new(records.LOG)]
-        await self._copy.need([part.entries for part in parts if isinstance(part.entries, str)])
+        blocks = Names()
+        async for part in log.parts(self._copy, self._cut, self._base):
+            blocks.update([part.entries] if isinstance(part.entries, str) else ())
+        names = (name for epoch in blocks.epochs() for name in sorted(blocks.of(epoch)))
+        while some := list(islice(names, _BLOCKS_AT_ONCE)):
+            await self._copy.need(some)
         archive = {}
-        for part in parts:
-            for number, segment in await entries(self._copy, part):
+        async for part in log.parts(self._copy, self._cut, self._base):
+            for number, segment in await log.entries(self._copy, part):
                 if segment is None:
                     self._erased.append(number)
                 elif segment.producer == records.ARCHIVE_PRODUCER:
                     archive[number] = segment
                 else:
                     self._others.add(segment.object)
-        for _, value in self._base.changed_from(self._cut, records.LOG) if self._base else ():
-            listed = await entries(self._copy, decode(value, type=LogPart))
-            self.replaced.update((number, segment.object) for number, segment in listed if segment)
+        if self._base:
+            async for part in log.parts(self._copy, self._base, self._cut):
+                listed = await log.entries(self._copy, part)
+                self.replaced.update((number, segment.object) for number, segment in listed if segment)
         return [segment for number, segment in archive.items() if self.replaced.get(number) != segment.object]
 
     def _note(self, settled: Iterable[tuple[str, bytes]]) -> None:

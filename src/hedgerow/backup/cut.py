@@ -12,7 +12,7 @@ from hedgerow.collect.sparing import GIVEN_UP, SPARED
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine.landing.notices import RESERVED
 from hedgerow.errors import InvalidInput
-from hedgerow.format import check_version, records
+from hedgerow.format import check_version, records, shelves
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, Store, decode, encode
 from hedgerow.storage.refs import MAP, Refs
@@ -57,6 +57,15 @@ def changes_between(old: Values, new: Values) -> dict[str, bytes | None]:
     return {key: value for key, value in new.items() if old.get(key) != value} | gone
 
 
+def _by_shelf(values: Values) -> dict[str, dict[str, bytes]]:
+    found: dict[str, dict[str, bytes]] = {}
+    for key, value in values.items():
+        if key.startswith((records.LOG, shelves.SHELF)):
+            shelf = shelves.key_of(shelves.last_in(key)) if key.startswith(records.LOG) else key
+            found.setdefault(shelf, {})[key] = value
+    return found
+
+
 class Cut:
     def __init__(self, values: Values) -> None:
         if values.get(records.ROLE, records.BACKUP) != records.BACKUP:
@@ -76,6 +85,8 @@ class Cut:
             replace(decode(values[HISTORY], type=History), kept="") if HISTORY in values else unstamped
         )
         self.values[HISTORY] = encode(self.history)
+        self.log = _by_shelf(self.values)
+        """The log's keys and values, by the key of the shelf to which they belong."""
         self.is_lacking = LACKING in values
         self.original = self
         """As the store has it, if this one has been amended."""
@@ -83,6 +94,7 @@ class Cut:
     def amended(self, changes: Values) -> "Cut":
         amended = copy(self)
         amended.values = {**self.values, **changes}
+        amended.log = _by_shelf(amended.values)
         return amended
 
     def under(self, *prefixes: str) -> Iterator[tuple[str, bytes]]:

@@ -3,13 +3,13 @@
 from collections import defaultdict
 from collections.abc import Container
 
-from hedgerow.backup import contents
+from hedgerow.backup import log
 from hedgerow.backup.contents import Copy, Walk
 from hedgerow.backup.cut import Cut
 from hedgerow.collect.mark import Mark
 from hedgerow.format import pack, records
 from hedgerow.format.pack import StoredCommit
-from hedgerow.format.records import LogPart, decode, encode
+from hedgerow.format.records import LogPart, encode
 
 
 async def without(lost: Container[str], cut: Cut, copy: Copy) -> Cut | None:
@@ -41,8 +41,8 @@ async def _erase(lost: Container[str], cut: Cut, copy: Copy) -> tuple[dict[str, 
     """The changes that erase the segments which are lost or lack a part, and their numbers."""
     changes: dict[str, bytes] = {}
     erased: set[int] = set()
-    for key, value in sorted(cut.under(records.LOG)):
-        entries = dict(await contents.entries(copy, part := decode(value, type=LogPart)))
+    async for part in log.parts(copy, cut):
+        entries = dict(await log.entries(copy, part))
         for number, segment in entries.items():
             if segment and (segment.object in lost or erased.intersection(segment.parts)):
                 erased.add(number)
@@ -50,5 +50,5 @@ async def _erase(lost: Container[str], cut: Cut, copy: Copy) -> tuple[dict[str, 
                     changes[records.GONE + segment.object] = b""
         if erased.intersection(entries):
             kept = [None if number in erased else segment for number, segment in entries.items()]
-            changes[key] = encode(LogPart(part.first, kept))
+            changes[records.log_key(max(entries))] = encode(LogPart(part.first, kept))
     return changes, erased

@@ -3,19 +3,19 @@
 It gives up on any difference that collections do not explain. The run then follows the whole cut.
 """
 
-from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import TypeAlias
 
 from msgspec import DecodeError
 
-from hedgerow.backup import contents, operations
-from hedgerow.backup.contents import Copy, Readable, Walk
+from hedgerow.backup import contents, log, operations
+from hedgerow.backup.contents import Copy, Walk
 from hedgerow.backup.cut import Cut
+from hedgerow.backup.log import Readable
 from hedgerow.engine.data import segment_log
-from hedgerow.format import pack, records
-from hedgerow.format.records import LogPart, Root, decode, log_key
+from hedgerow.format import pack, records, shelves
+from hedgerow.format.records import Root, decode
 from hedgerow.storage.objects import epoch_of
 
 Lacking: TypeAlias = Callable[[Sequence[str]], Awaitable[list[str]]]
@@ -49,23 +49,21 @@ async def _erased(base: Cut, cut: Cut, walk: Walk, copy: Readable) -> dict[int, 
 
     Parts of the log may overlap. An object may have two entries, of which only a sweep erases just one.
     """
-    listed = sorted(key for key, _ in cut.under(records.LOG))
-    near = set(listed[bisect_left(listed, log_key(base.swept().log)) :])
-    for index in {number // segment_log.BLOCK for number in walk.replaced}:
-        start, stop = (bisect_left(listed, log_key((index + at) * segment_log.BLOCK)) for at in (0, 2))
-        near.update(listed[start:stop])
+    block, unswept = segment_log.BLOCK, base.swept().log
+    near = {number // block + step for number in walk.replaced for step in (0, 1)}
+    wanted = {shelves.key_of(index * block) for index in near}
+    wanted.update(shelf for shelf in cut.log if shelf >= shelves.key_of(unswept))
     names = set(walk.replaced.values())
-    for key in sorted(near):
-        if names:
-            entries = await contents.entries(copy, decode(cut.values[key], type=LogPart))
-            names -= {segment.object for _, segment in entries if segment}
+    for shelf in sorted(wanted):
+        for last, part in (await log.stretch(copy, cut, shelf)).items():
+            if names and (last >= unswept or last // block in near):
+                names -= {segment.object for _, segment in await log.entries(copy, part) if segment}
     return {number: name for number, name in walk.replaced.items() if name in names}
 
 
 async def _upkeep(base: Cut, cut: Cut, copy: Readable) -> set[str]:
     """The blocks of the log, roots and tables of `base` that the cut does not share."""
-    parts = (decode(value, type=LogPart) for _, value in base.changed_from(cut, records.LOG))
-    names = {part.entries for part in parts if isinstance(part.entries, str)}
+    names = {part.entries async for part in log.parts(copy, base, cut) if isinstance(part.entries, str)}
     for _, value in base.changed_from(cut, *records.ROOTS):
         names.update(decode(value, type=Root).objects)
     if tables := set(base.epoch.parked) - set(cut.epoch.parked):

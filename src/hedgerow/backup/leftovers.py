@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-from hedgerow.backup.contents import Readable, Walk
+from hedgerow.backup.contents import Walk
 from hedgerow.backup.cut import Cut
+from hedgerow.backup.log import Readable
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.mark import Mark
 from hedgerow.format.pack import StoredCommit

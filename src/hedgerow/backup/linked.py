@@ -4,16 +4,16 @@ import logging
 from typing import cast
 
 from hedgerow.api.limits import ABSORBED
-from hedgerow.backup import contents
-from hedgerow.backup.contents import Readable
+from hedgerow.backup import log
 from hedgerow.backup.cut import Cut
+from hedgerow.backup.log import Readable
 from hedgerow.backup.protocol import CountUnread, Exchange
 from hedgerow.collect.linked import SEGMENTS_AT_ONCE
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.published import read_ops
-from hedgerow.format.records import LogPart, Ref, decode
+from hedgerow.format.records import Ref, decode
 from hedgerow.storage.objects import Objects, epoch_of
 
 logger = logging.getLogger(__name__)
@@ -39,8 +39,8 @@ async def _sizes(objects: Readable, cut: Cut) -> dict[int, int]:
     """The rows of each published segment that has links, by its number."""
     written, swept = set(read_ops([value for _, value in cut.under(records.OP)])[1]), cut.swept().epoch
     sizes, met = dict[int, int](), 0
-    for _, value in sorted(cut.under(records.LOG)):
-        for number, segment in await contents.entries(objects, decode(value, type=LogPart)):
+    async for part in log.parts(objects, cut):
+        for number, segment in await log.entries(objects, part):
             if number > met:  # Where parts overlap, the first decides.
                 met = number
                 if segment and segment.has_links and (number in written or epoch_of(segment.object) <= swept):

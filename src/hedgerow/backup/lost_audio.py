@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Container
 from typing import cast
 
 from hedgerow.api.limits import ABSORBED
-from hedgerow.backup import contents, linked
+from hedgerow.backup import contents, linked, log
 from hedgerow.backup.contents import Copy
 from hedgerow.backup.cut import Cut
 from hedgerow.collect.lost_parts import LostAudio
@@ -14,7 +14,6 @@ from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.format import records
-from hedgerow.format.records import LogPart, decode
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
 
@@ -30,8 +29,8 @@ class _NoRefs:
 
 async def find(lost: Container[str], cut: Cut, copy: Copy) -> LostAudio:
     found = LostAudio(lost)
-    for _, value in sorted(cut.under(records.LOG)):
-        for number, segment in await contents.entries(copy, decode(value, type=LogPart)):
+    async for part in log.parts(copy, cut):
+        for number, segment in await log.entries(copy, part):
             found.meet(number, segment)
     return found
 

@@ -5,11 +5,11 @@ Only the op records can tell. A store that has gone back in time reaches the bac
 
 from collections.abc import AsyncIterator, Iterable
 
-from hedgerow.backup import contents
-from hedgerow.backup.contents import Readable
+from hedgerow.backup import contents, log
 from hedgerow.backup.cut import Cut
+from hedgerow.backup.log import Readable
 from hedgerow.format import records
-from hedgerow.format.records import LogPart, decode
+from hedgerow.format.records import LogPart
 from hedgerow.format.segment import Segment
 
 
@@ -18,8 +18,8 @@ async def lost_since(base: Cut, cut: Cut, objects: Readable, prefix: str = recor
 
     `objects` has those of both.
     """
-    theirs = {it.object: it async for it in _archive(objects, _parts(base.changed_from(cut, records.LOG)))}
-    beside = [part for part in _parts(cut.changed_from(base, records.LOG)) if part.first <= base.log_end]
+    theirs = {it.object: it async for it in _archive(objects, log.parts(objects, base, cut))}
+    beside = (part async for part in log.parts(objects, cut, base) if part.first <= base.log_end)
     async for shared in _archive(objects, beside):
         theirs.pop(shared.object, None)
     owed = set(_under(prefix, base.values.items()))
@@ -27,8 +27,7 @@ async def lost_since(base: Cut, cut: Cut, objects: Readable, prefix: str = recor
         owed.update(_under(prefix, await contents.archived(objects, segment)))
     owed.difference_update(cut.under(prefix))
     # A record that has left the ref store was archived at about the time of `base`.
-    nearest = sorted(_parts(cut.under(records.LOG)), key=lambda part: abs(part.first - base.log_end))
-    archive = _archive(objects, nearest)
+    archive = _archive(objects, log.nearest(objects, cut, base.log_end))
     while owed and (next_nearest := await anext(archive, None)):
         owed.difference_update(await contents.archived(objects, next_nearest))
     return sorted({key.removeprefix(prefix) for key, _ in owed})
@@ -39,12 +38,8 @@ def _under(prefix: str, settled: Iterable[tuple[str, bytes]]) -> Iterable[tuple[
     return (it for it in settled if it[0].startswith(prefix) and not it[0].startswith(prefix + "\t"))
 
 
-def _parts(stored: Iterable[tuple[str, bytes]]) -> list[LogPart]:
-    return [decode(value, type=LogPart) for _, value in stored]
-
-
-async def _archive(objects: Readable, parts: list[LogPart]) -> AsyncIterator[Segment]:
-    for part in parts:
-        for _, segment in await contents.entries(objects, part):
+async def _archive(objects: Readable, parts: AsyncIterator[LogPart]) -> AsyncIterator[Segment]:
+    async for part in parts:
+        for _, segment in await log.entries(objects, part):
             if segment and segment.producer == records.ARCHIVE_PRODUCER:
                 yield segment

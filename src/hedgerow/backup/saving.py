@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from hedgerow.api.outcomes import Copied
 from hedgerow.backup import leftovers, linked, operations
 from hedgerow.backup.checked import CheckedObjects
-from hedgerow.backup.contents import Readable
 from hedgerow.backup.cut import (
     CHECKED,
     LACKING,
@@ -23,6 +22,7 @@ from hedgerow.backup.cut import (
     read_all,
 )
 from hedgerow.backup.increments import Lacking
+from hedgerow.backup.log import Readable
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect.ledger import Names

@@ -5,17 +5,17 @@ goes only after the pieces in which it returns are there. Readers take the small
 """
 
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import groupby, islice
 
 from hedgerow.collect import epochs, keys, replaced, sparing
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.log_pages import encode_block
+from hedgerow.engine.data.log_pages import encode_block, find_blocks
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.errors import Unavailable
-from hedgerow.format import records
+from hedgerow.format import records, shelves
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.refs import BULK_KEYS
@@ -61,14 +61,18 @@ async def _read(engine: Engine, numbers: range) -> Iterable[tuple[int, Segment |
     return zip(numbers, found, strict=False)
 
 
-async def objects(engine: Engine) -> list[str]:
-    """The objects that hold blocks of the log."""
-    return [
-        held
-        async for page in keys.pages(engine.refs, records.LOG)
-        for _, stored in page
-        if isinstance(held := decode(stored.value, type=LogPart).entries, str)
-    ]
+async def objects(engine: Engine, is_wanted: Callable[[range], bool] = lambda _: True) -> list[str]:
+    """The objects that hold blocks of the log. It leaves out a shelf's if their epochs are not wanted."""
+    found, resident = list[str](), set[int]()
+    async for page in keys.pages(engine.refs, records.LOG):
+        resident.update(shelves.last_in(key) for key, _ in page)
+        found += (it for _, each in page if isinstance(it := decode(each.value, type=LogPart).entries, str))
+    async for page in keys.pages(engine.refs, shelves.SHELF):  # Second, since keys move this way.
+        for shelf in (decode(stored.value, type=shelves.Shelf) for _, stored in page):
+            if is_wanted(range(shelf.oldest, shelf.newest + 1)):
+                parts = shelf.parts_in(await engine.objects.get(*shelf.objects))
+                found += (str(part.entries) for last, part in parts.items() if last not in resident)
+    return found
 
 
 async def erase(engine: Engine, dead: Sequence[int]) -> None:
@@ -79,16 +83,15 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
     if not dead:
         return
     start, end = log_key(dead[0]), log_key(dead[-1] + 2 * BLOCK)
-    returned_bytes = 0
+    lasts, returned_bytes = sorted({(number // BLOCK + 1) * BLOCK - 1 for number in dead}), 0
     while True:
         moved, revision = await keys.load(engine.refs, keys.LOG_MOVED, 0)
-        if not (page := await engine.refs.scan(start, end, _PARTS_AT_ONCE)):
+        if not (page := await _parts(engine, start, end, lasts)):
             return
         guards = {keys.LOG_MOVED: revision}
         changes: dict[str, bytes | None] = {}
-        for key, stored in page:
-            part = decode(stored.value, type=LogPart)
-            numbers = dead[bisect_left(dead, part.first) : bisect_left(dead, _last(key) + 1)]
+        for key, part in page:
+            numbers = dead[bisect_left(dead, part.first) : bisect_left(dead, shelves.last_in(key) + 1)]
             if numbers and isinstance(part.entries, str):
                 numbers = [*numbers, *await _erased_in_small_parts(engine, part.first, key)]
             if numbers and (listed := await _without(engine, part, numbers)):
@@ -124,6 +127,17 @@ async def move_out(engine: Engine, before: int) -> None:
             if not (blocks := range(index, before // BLOCK)[:_BLOCKS_AT_ONCE]):
                 return
             await _move_blocks(engine, blocks, revision)
+
+
+async def _parts(engine: Engine, start: str, end: str, lasts: list[int]) -> list[tuple[str, LogPart]]:
+    """The next parts between these keys: those in the refs, and the shelved blocks that end at any of `lasts`."""
+    page = await engine.refs.scan(start, end, _PARTS_AT_ONCE)
+    parts = {key: decode(stored.value, type=LogPart) for key, stored in page}
+    at = bisect_left(lasts, start, key=log_key)
+    if unseen := [last for last in lasts[at : at + _PARTS_AT_ONCE] if log_key(last) not in parts]:
+        found = await find_blocks(engine.refs, engine.objects, unseen)
+        parts |= {log_key(last): part for last, part in found.items()}
+    return sorted(parts.items())[:_PARTS_AT_ONCE]
 
 
 async def _without(engine: Engine, part: LogPart, numbers: Sequence[int]) -> list[Segment | None]:
@@ -184,7 +198,9 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
         final = parts.pop(log_key(last), None)
         small.extend(parts)
         listed: list[Segment | None] = []
-        if final is None or not isinstance(held := (block := decode(final.value, type=LogPart)).entries, str):
+        block = decode(final.value, type=LogPart) if final else None
+        block = block or (await find_blocks(engine.refs, engine.objects, [last])).get(last)
+        if block is None or not isinstance(held := block.entries, str):
             while first + len(listed) <= last:
                 listed += await engine.log.read(first + len(listed), len(parts) + 1)
         elif parts:
@@ -209,7 +225,3 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
         revision = await keys.swap(engine.refs, {keys.LOG_MOVED: revision}, changes)
         if not small:
             return
-
-
-def _last(key: str) -> int:
-    return int(key.removeprefix(records.LOG))

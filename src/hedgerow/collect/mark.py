@@ -128,7 +128,7 @@ async def lost_upkeep(engine: Engine) -> str:
     try:
         for name in await unlisted(engine, await directory.objects(engine)):
             await engine.objects.get(name)
-        what = "a block of their log"
+        what = "a shelf or a block of their log"
         for name in await unlisted(engine, await logparts.objects(engine)):
             await engine.objects.get(name)
     except Lost as error:
@@ -147,9 +147,14 @@ async def unlisted(engine: Engine, names: Sequence[str]) -> list[str]:
     return sorted(left)
 
 
-async def upkeep(engine: Engine, swept: int) -> AsyncIterator[str]:
-    """The objects that the store keeps for itself: blocks of the log, ledgers, tables of refs and roots."""
-    for name in await logparts.objects(engine):
+async def upkeep(
+    engine: Engine, swept: int, is_wanted: Callable[[range], bool] = lambda _: True
+) -> AsyncIterator[str]:
+    """The objects that the store keeps for itself: blocks of the log, ledgers, tables of refs and roots.
+
+    It may leave out those of epochs that are not wanted.
+    """
+    for name in await logparts.objects(engine, is_wanted):
         yield name
     async for located in ledger.locate(engine, range(1, swept + 1)):
         if isinstance(located, str):

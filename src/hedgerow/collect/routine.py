@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from hedgerow.collect import deletion, epochs, full, holds, keys, ledger, logparts, replaced
+from hedgerow.collect import deletion, epochs, full, holds, keys, ledger, logparts, replaced, shelving
 from hedgerow.collect.archive import Archiver, move_packs
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
@@ -132,7 +132,7 @@ class Collector:
         self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
         strays = spawn(self._delete_strays(swept.epoch))
-        moves = archiver.evict(), logparts.move_out(engine, swept.log), move_packs(engine, newest.epoch)
+        moves = archiver.evict(), self._move_log(swept.log), move_packs(engine, newest.epoch)
         chores = [strays, *map(spawn, moves), spawn(self._settle_merges())]
         chores += spawn(holds.release_lapsed(refs)), spawn(replaced.release(engine))
         await asyncio.gather(*chores, return_exceptions=True)  # A lagging index must not stop the moves.
@@ -160,6 +160,10 @@ class Collector:
         if not (taken := await self._engine.refs.commit(guards, {keys.TURN: encode(turn)})):
             raise Unavailable("it is another collector's turn")
         return taken
+
+    async def _move_log(self, before: int) -> None:
+        await logparts.move_out(self._engine, before)
+        await shelving.shelve(self._engine, before)
 
     async def _collect_fully(self, leading: bool) -> None:
         with _logging_failure():

@@ -25,7 +25,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.sorted_tables import Node
 from hedgerow.errors import HedgerowError, Unavailable
-from hedgerow.format import pack, segment
+from hedgerow.format import pack, segment, shelves
 from hedgerow.format.published import Ledger
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.copies import Mending
@@ -278,7 +278,7 @@ async def _is_sign(engine: Engine, name: str) -> bool:
         return bool(decode(data, type=list[segment.Segment | None]))
     with suppress(DecodeError):
         return bool(decode(data, type=Ledger))
-    return False
+    return data[: len(shelves.MAGIC)] == shelves.MAGIC
 
 
 async def _last_swept(refs: Refs) -> int:

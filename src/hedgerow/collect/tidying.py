@@ -63,7 +63,7 @@ class Tidier:
             left -= cost
 
     async def _find_upkeep(self) -> None:
-        async for name in mark.upkeep(self._engine, swept=0):
+        async for name in mark.upkeep(self._engine, 0, lambda epochs: not self._noted.isdisjoint(epochs)):
             if epoch_of(name) in self._noted:
                 self._upkeep.add(name)
         async for names in self._tally.counts.objects():

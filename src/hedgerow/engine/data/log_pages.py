@@ -10,6 +10,7 @@ import msgspec
 from xxhash import xxh32_intdigest
 
 from hedgerow.errors import Unavailable
+from hedgerow.format import shelves
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.gathering import get_many
@@ -35,6 +36,22 @@ def encode_block(entries: Sequence[Segment | None]) -> tuple[bytes, bytes]:
         listed.append(_LISTED.pack(len(data), xxh32_intdigest(page)))
         data += page
     return bytes(data), b"".join(listed) + struct.pack("<I", len(data))
+
+
+async def find_blocks(refs: Refs, objects: Objects, lasts: Sequence[int]) -> dict[int, LogPart]:
+    """The parts that end where these blocks do, from the refs or else from their shelves."""
+    keys = [*map(log_key, lasts), *sorted(set(map(shelves.key_of, lasts)))]
+    stored = {key: entry.value for key, entry in zip(keys, await refs.get(*keys), strict=True) if entry}
+    found, slots = dict[int, LogPart](), dict[int, tuple[str, Span]]()
+    for last in lasts:
+        if value := stored.get(log_key(last)):
+            found[last] = decode(value, type=LogPart)
+        elif value := stored.get(shelves.key_of(last)):
+            shelf = decode(value, type=shelves.Shelf)
+            slots[last] = shelf.objects[0], shelf.slot_of(last)
+    if slots:
+        found |= zip(slots, map(shelves.part_in, await get_many(objects, list(slots.values()))), strict=True)
+    return found
 
 
 class LogPages:
@@ -80,8 +97,8 @@ class LogPages:
     async def _listed(self, lasts: set[int]) -> dict[int, LogPart]:
         parts = {last: part for last in lasts if (part := self._parts.get(last))}
         if unknown := sorted(lasts - parts.keys()):
-            for last, stored in zip(unknown, await self._refs.get(*map(log_key, unknown)), strict=True):
-                if stored and (part := decode(stored.value, type=LogPart)).pages:
+            for last, part in (await find_blocks(self._refs, self._objects, unknown)).items():
+                if part.pages:
                     parts[last] = part
                     self._parts.put(last, part, ENTRY_BYTES)
         return parts

@@ -8,7 +8,7 @@ from typing import TypeAlias
 import msgspec
 
 from hedgerow.engine.data import claims
-from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages, bytes_of
+from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages, bytes_of, find_blocks
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims, decode_words
@@ -71,12 +71,18 @@ class Log:
         # No part is longer than a block.
         scanned = await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count)
         parts = [decode(stored.value, type=LogPart) for _, stored in scanned]
+        if not parts or parts[0].first > first:
+            blocks = range(first // BLOCK, (first + count - 1) // BLOCK + 1)
+            shelved = await map_until_failure(self._moved_part, blocks, _PARTS_AT_ONCE, Unavailable)
+            parts = [part for part in shelved if part] or parts
         names = [it.entries for it in parts if isinstance(it.entries, str) and it.first < first + count]
         moved = iter(await map_until_failure(self._get, names, _PARTS_AT_ONCE, Unavailable) if names else ())
         entries: list[Segment | None] = []
         for part in parts:
             skip = first + len(entries) - part.first
             if skip < 0:
+                if entries:  # What follows them is on a shelf.
+                    break
                 raise Unavailable(f"the log has a gap before segment {part.first}")
             if not isinstance(part.entries, str):
                 entries += part.entries[skip:]
@@ -188,11 +194,15 @@ class Log:
 
     async def _moved(self, index: int) -> list[Segment | None]:
         """A block that has moved to an object, or else nothing."""
-        (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
-        if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
-            return []
-        entries = decode(await self._get(part.entries), type=list[Segment | None])
-        return entries if index else [None, *entries]
+        if part := await self._moved_part(index):
+            entries = decode(await self._get(str(part.entries)), type=list[Segment | None])
+            return entries if index else [None, *entries]
+        return []
+
+    async def _moved_part(self, index: int) -> LogPart | None:
+        last = (index + 1) * BLOCK - 1
+        part = (await find_blocks(self._refs, self._objects, [last])).get(last)
+        return part if part and isinstance(part.entries, str) else None
 
     async def _block(self, index: int, number: int) -> list[Segment | None]:
         """A block, read at least as far as `number`."""
