@@ -3,7 +3,7 @@
     python benchmarks/aged_store.py FOLDER JOBS [ROW...]
 
 It starts the cluster in FOLDER, or three new nodes, ages it to JOBS if it is younger, measures the rows, and stops it.
-Each row is a function of that name here. Only `jobs` writes, and leaves the store a little older.
+Each row is a function of that name here. Some write, and leave the store a little older.
 """
 
 import json
@@ -108,6 +108,20 @@ def pins(store):
         len(set(turns)): median([seconds(get, commit) for commit in turns * 2][len(turns) :])
         for turns in (several[:1] * PINS, several)
     }
+
+
+def scan(store):
+    """The trunk's rows three times, and then the same rows after one large import. The first of each is cold."""
+    columns = [name for name in store.snapshot(HISTORY.trunk).schema.names if "/" not in name]
+    large = store.create_branch(f"large/{os.urandom(4).hex()}")
+    found = {}
+    for name, ref in ("small", HISTORY.trunk), ("large", large.name):
+        snapshot = store.snapshot(ref)
+        found[name] = [seconds(lambda it: it.scan(columns).read_all(), snapshot) for _ in range(3)]
+        if name == "small":
+            large.import_rows(snapshot.scan(columns).read_all())
+    store.delete_branch(large.name, force=True)
+    return found
 
 
 def gc(store):

@@ -1,11 +1,11 @@
-"""Forgetting the bundles and the index's runs that other refs have freed.
+"""Forgetting the bundles, the compacted rows and the index's runs that other refs have freed.
 
 They are caches, but `check` counts all that the refs list.
 """
 
 from msgspec.structs import replace
 
-from hedgerow.collect import keys, mark
+from hedgerow.collect import compaction, keys, mark
 from hedgerow.engine.core import Engine
 from hedgerow.format import index_runs, records
 from hedgerow.format.bundle import BundleList, parts_of
@@ -15,6 +15,8 @@ async def forget(engine: Engine) -> None:
     for producer in await keys.suffixes(engine.refs, records.BUNDLE):
         while not await _forget_in(engine, records.BUNDLE + producer):
             pass
+    lost = set(await mark.unlisted(engine, await compaction.objects(engine)))
+    await compaction.drop_objects(engine, lost.__contains__)
     for entry in (await keys.suffixes(engine.refs, index_runs.PREFIX)).values():
         run = records.decode(entry.value, type=index_runs.StoredRun)
         if await mark.unlisted(engine, run.objects):

@@ -113,7 +113,7 @@ class Runs(NamedTuple):
         if len(addresses) == 1 and addresses[0]:
             return cls(np.zeros(1, np.int64), addresses, np.array([1]))
         present = np.flatnonzero(addresses != 0)
-        return cls(present, addresses[present], np.ones(len(present), np.int64))._fused()
+        return cls(present, addresses[present], np.ones(len(present), np.int64)).fused()
 
     def expanded(self, count: int) -> I64:
         """The stored address for each of `count` rows, or 0."""
@@ -132,7 +132,7 @@ class Runs(NamedTuple):
             ordered = Runs(*(each[order] for each in self))
         if (ordered.firsts[1:] < (ordered.firsts + ordered.lengths)[:-1]).any():
             return Runs.of(self.expanded(count))
-        return ordered._fused()
+        return ordered.fused()
 
     def uncovered(self, count: int) -> I64:
         """The indexes, below `count`, that no run covers."""
@@ -153,7 +153,7 @@ class Runs(NamedTuple):
         lengths = np.concatenate([stops[apart], stops[-1:]]) - starts
         return Runs(lengths.cumsum() - lengths, starts, lengths)
 
-    def _fused(self) -> "Runs":
+    def fused(self) -> "Runs":
         firsts, stored, lengths = self
         if len(firsts) <= 1:
             return self

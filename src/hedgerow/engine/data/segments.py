@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import chain, pairwise
 from operator import attrgetter
@@ -13,6 +14,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine.data import apart, row_sizes
+from hedgerow.engine.data.compacted import Compacted, Fact
 from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.pages import Fetch, Pages, Visit
 from hedgerow.engine.data.rowset import Runs
@@ -22,6 +24,7 @@ from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, grouped, run_starts
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
+from hedgerow.format.states import check_of
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Local, Objects
 from hedgerow.storage.rereading import reread
@@ -57,8 +60,11 @@ class Kind(NamedTuple):
 
 
 class Segments:
-    def __init__(self, log: Log, objects: Objects, cache_bytes: int) -> None:
+    def __init__(
+        self, log: Log, objects: Objects, cache_bytes: int, compacted: Compacted | None = None
+    ) -> None:
         self._log = log
+        self._compacted = compacted
         self._objects = objects
         self._headers: Cache[Header] = Cache(cache_bytes // 4)
         self._pages = Pages(objects, cache_bytes * 5 // 8)
@@ -71,7 +77,7 @@ class Segments:
         self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32, cache_bytes // 12)
         """A number for each `Kind`."""
-        self.widths = Memo(partial(self._facts, _width), np.uint32, cache_bytes // 12)
+        self.widths = Memo(partial(self._copied_facts, "width", _width), np.uint32, cache_bytes // 12)
         """The bytes that a segment has for each position, on average."""
         self.sizes = Memo(partial(self._facts, attrgetter("size")), np.uint32, cache_bytes // 12)
         self.uneven = Memo(self._are_uneven, np.uint8)
@@ -122,6 +128,12 @@ class Segments:
     async def entries(self, numbers: Sequence[int]) -> dict[int, Segment]:
         """The log's entries for segments that a commit refers to."""
         return _complete(await self._log.get(numbers), numbers)
+
+    async def checks(self, numbers: list[int]) -> dict[int, int]:
+        """`check_of` their objects, and of some others'."""
+        found = await self._compacted.facts(numbers, "check") if self._compacted else {}
+        entries = await self.entries([number for number in numbers if number not in found])
+        return found | {number: check_of(entry.object) for number, entry in entries.items()}
 
     async def header(self, segment: Segment) -> Header:
         return self._headers.get(segment.object) or self._keep_header(
@@ -203,6 +215,17 @@ class Segments:
 
     async def gather_stored(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
         """`gather`, but it reads no payload that lies apart. If some may, it adds the column `APART`."""
+        if self._compacted and types and len(runs.firsts) > 1:
+            redirected, copies = await self._compacted.redirect(runs)
+            if copies:
+                with suppress(Unavailable):
+                    return await self._gather(redirected, count, types, copies)
+                await self._compacted.avoid(runs)
+        return await self._gather(runs, count, types, {})
+
+    async def _gather(
+        self, runs: Runs, count: int, types: Types, copies: Mapping[int, Segment]
+    ) -> dict[str, pa.Array]:
         if room.keeper.get() and (widest := values.nested_bytes(types.values())) > _WIDE_BYTES:
             await room.wait_for(count * widest)  # A null takes as much as a value, and is not read.
         if not types or not len(runs.firsts):
@@ -212,7 +235,7 @@ class Segments:
         if _MANY_SEGMENTS <= len(packed.stored) <= _MOST_KEPT_RUNS:
             key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
         if (pages := self._condensed.get(key)) is None:
-            visits = await self._visits(packed)
+            visits = await self._visits(packed, copies)
             if "payload" in types and any(visit.segment.has_apart for visit in visits):
                 key, types = None, {**types, APART: pa.binary()}
             slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
@@ -266,17 +289,18 @@ class Segments:
         pages = {name: list(chain.from_iterable(each[name] for each in loaded)) for name in types}
         return await _arrays(sum(map(_used_bytes, visits)), pages, runs, count, types)
 
-    async def _visits(self, packed: Runs) -> list[Visit]:
+    async def _visits(self, packed: Runs, copies: Mapping[int, Segment]) -> list[Visit]:
         if len(packed.stored) == 1:  # As for one id, whose time is mostly that of small NumPy calls.
             (number, start), length = (
                 divmod(int(packed.stored[0]), 1 << POSITION_BITS),
                 int(packed.lengths[0]),
             )
-            segment = (await self.entries([number]))[number]
+            segment = copies.get(number) or (await self.entries([number]))[number]
             return [Visit(segment, number << POSITION_BITS, [start], [start + length], length)]
         firsts = run_starts(packed.stored >> POSITION_BITS)
         numbers = (packed.stored[firsts] >> POSITION_BITS).tolist()
-        segments = await self.entries(numbers)
+        segments = await self.entries([it for it in numbers if it not in copies] if copies else numbers)
+        segments.update(copies)
         positions = packed.stored & POSITION_MASK
         are_few = len(positions) < 8 * len(numbers)  # Lists are quicker to cut, and views to make.
         starts, stops = (
@@ -341,9 +365,18 @@ class Segments:
     async def _facts(self, fact: Callable[[Segment], int], numbers: list[int]) -> dict[int, int]:
         return _complete(await self._log.facts(numbers, fact), numbers)
 
+    async def _copied_facts(
+        self, name: Fact, fact: Callable[[Segment], int], numbers: list[int]
+    ) -> dict[int, int]:
+        found = await self._compacted.facts(numbers, name) if self._compacted else {}
+        return found | await self._facts(fact, [number for number in numbers if number not in found])
+
     async def _are_uneven(self, numbers: list[int]) -> dict[int, int]:
-        segments = await self.entries(numbers)
-        found = {number: int(segment.has_apart) for number, segment in segments.items()}
+        small = await self._compacted.facts(numbers, "width") if self._compacted else {}
+        segments = await self.entries([number for number in numbers if number not in small])
+        found = dict.fromkeys(small, 0) | {
+            number: int(segment.has_apart) for number, segment in segments.items()
+        }
         large = {
             n: each for n, each in segments.items() if not each.has_apart and each.data_bytes > PAGE_BYTES
         }

@@ -13,7 +13,7 @@ from hedgerow.engine.operations.commit_ids import collected, is_collected
 from hedgerow.errors import HedgerowError
 from hedgerow.format import tree
 from hedgerow.format.claims import I64
-from hedgerow.format.states import CHECK_SHIFT, check_of
+from hedgerow.format.states import CHECK_SHIFT
 
 _OWN_BYTES = 64 << 10
 _BYTES_PER_COLUMN = 200
@@ -90,8 +90,9 @@ class View(Version):
         states: list[int] = (await Version.states(self, numbers)).tolist()
         pairs = zip(numbers.tolist(), states, strict=True)
         checks = {number: state >> CHECK_SHIFT for number, state in pairs if state >> CHECK_SHIFT}
-        for number, segment in (await self._engine.segments.entries(list(checks))).items():
-            if check_of(segment.object) != checks[number]:
+        found = await self._engine.segments.checks(list(checks))
+        for number, check in checks.items():
+            if found[number] != check:
                 raise HedgerowError(
                     f"the store is damaged: segment {number} of its log is not the one that the commit holds"
                 )
