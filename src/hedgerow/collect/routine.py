@@ -6,15 +6,28 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from typing import TypeAlias
 
 import msgspec
 
-from hedgerow.collect import deletion, epochs, full, holds, keys, ledger, logparts, replaced, shelving
+from hedgerow.collect import (
+    compaction,
+    deletion,
+    epochs,
+    full,
+    holds,
+    keys,
+    ledger,
+    logparts,
+    replaced,
+    shelving,
+)
 from hedgerow.collect.archive import Archiver, move_packs
+from hedgerow.collect.ledger import Ledger
 from hedgerow.collect.parking import Parker
-from hedgerow.collect.sweep import Swept, sweep
+from hedgerow.collect.sweep import Swept, delete_retired, record_ledgers
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.history import merged
@@ -36,6 +49,8 @@ _RECHECK_AGES = (2, 16)
 """An epoch is searched for strays when it is this many epochs old. Later, a patrol comes by."""
 _MERGE_RECORDS_EACH_ROUND = BULK_KEYS
 
+_Chore: TypeAlias = Callable[[], Coroutine[None, None, None]]
+
 logger = logging.getLogger(__name__)
 
 
@@ -48,16 +63,22 @@ class Turn(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Collector:
-    def __init__(self, engine: Engine, round_seconds: float = ROUND_SECONDS) -> None:
+    def __init__(self, engine: Engine, round_seconds: float = ROUND_SECONDS, name: str = "") -> None:
+        """One that restarts under the same `name` still has its turn."""
         self._engine = engine
         self._round_seconds = self._interval = round_seconds
-        self._name = os.urandom(8).hex()
+        self._name = name or os.urandom(8).hex()
+        self._swept = Swept()
+        self._newest = 0
+        """The epoch that was open when the last round began."""
+        self._unsearched: list[Ledger] = []
+        """Of the epochs that this collector has swept, and whose garbage it has yet to delete."""
         self._rechecked = 0
         self._patrolled = random.randrange(1 << 32)
         self._next_merge_record = records.MERGED
         self._parker = Parker(engine)
-        self._parking: asyncio.Task[None] | None = None
-        self._full: asyncio.Task[None] | None = None
+        self._is_running = self._is_leading = False
+        self._chores: dict[_Chore, asyncio.Task[None]] = {}
         self._has_begun = asyncio.Event()
         self._first_chores: list[asyncio.Task[None]] = []
 
@@ -66,7 +87,7 @@ class Collector:
         clock = asyncio.get_running_loop().time
         timeout = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
         seen, seen_at, leading = 0, clock(), rank == 0
-        has_failed = False
+        has_failed, self._is_running = False, True
         while wanted() and not self._engine.role:
             began = clock()
             with _logging_failure():
@@ -82,12 +103,13 @@ class Collector:
                     with _logging_failure():
                         await self.round(revision, since)
                         leading, has_failed = True, False
-                if leading and (self._parking is None or self._parking.done()):
-                    self._parking = spawn(self.park())
-                if self._full is None or self._full.done():
-                    self._full = spawn(self._collect_fully(leading))
+                self._begin(*(self.park, self._compact) if leading else ())
+                self._is_leading = leading
+                self._begin(self._collect_fully)
             if not self._has_begun.is_set():
-                self._first_chores = [each for each in (self._parking, self._full) if each and leading]
+                self._first_chores = [
+                    it for chore, it in self._chores.items() if leading and chore != self._compact
+                ]
                 self._has_begun.set()
             interval = self._interval if leading else self._round_seconds
             await self._rest(max(interval / _MOST_HURRY, began + interval - clock()), leading)
@@ -112,7 +134,10 @@ class Collector:
         await asyncio.sleep(seconds)
 
     async def round(self, turn_revision: int | None = None, since: float | None = None) -> None:
-        """Close all but the newest epoch, sweep, archive, and open another."""
+        """Close all but the newest epoch, sweep, archive, and open another.
+
+        The refs grow until the next one. So `run` waits for none of the chores that need the index, or every holder.
+        """
         engine, refs, began = self._engine, self._engine.refs, time.monotonic()
         await engine.verify_refs()
         archiver = await Archiver.open(engine, await self._take_turn(turn_revision, since))
@@ -120,9 +145,9 @@ class Collector:
         await epochs.close_before(refs, newest.epoch)
         async with Lease(refs) as lease:
             lease.cover(newest.epoch)
-            freed = 0
             with suppress(keys.Overtaken):  # Another has swept. Only what follows the scan raises this.
-                freed = await sweep(engine, archiver.take)
+                async for published in record_ledgers(engine, archiver.take):
+                    self._unsearched.append(published)
             for prefix in records.SETTLED:
                 if prefix != records.OP:
                     async for page in keys.pages(refs, prefix):
@@ -130,22 +155,61 @@ class Collector:
             await archiver.publish()
         wanted = self._interval * ROUND_KEYS / max(archiver.taken, 1)
         self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
-        swept, _ = await keys.load(refs, keys.SWEPT, Swept())
-        strays = spawn(self._delete_strays(swept.epoch))
-        moves = archiver.evict(), self._move_log(swept.log), move_packs(engine, newest.epoch)
-        chores = [strays, *map(spawn, moves), spawn(self._settle_merges())]
-        chores += spawn(holds.release_lapsed(refs)), spawn(replaced.release(engine))
-        await asyncio.gather(*chores, return_exceptions=True)  # A lagging index must not stop the moves.
-        await finish(chores)
-        freed += strays.result()
+        self._swept, _ = await keys.load(refs, keys.SWEPT, Swept())
+        self._newest = newest.epoch
+        chores = (
+            self._delete,
+            self._delete_strays,
+            self._move_log,
+            self._move_packs,
+            self._settle_merges,
+            self._release,
+        )
+        self._begin(*chores if self._is_running else ())
+        tasks = [spawn(chore()) for chore in (archiver.evict, *(() if self._is_running else chores))]
+        await asyncio.gather(*tasks, return_exceptions=True)  # One that fails must not stop the others.
+        await finish(tasks)
         seconds = time.monotonic() - began
-        level = logging.INFO if freed or seconds > self._interval else logging.DEBUG
-        logger.log(level, "swept to epoch %d in %.1f s: %d freed", swept.epoch, seconds, freed)
+        level = logging.INFO if seconds > self._interval else logging.DEBUG
+        logger.log(level, "swept to epoch %d in %.1f s", self._swept.epoch, seconds)
 
     async def park(self) -> None:
-        """It runs beside the rounds, so that it never holds them up."""
         with _logging_failure():
             await self._parker.round()
+
+    def _begin(self, *chores: _Chore) -> None:
+        """Start them beside the rounds, unless they are still under way."""
+
+        async def do(chore: _Chore) -> None:
+            with _logging_failure():
+                await chore()
+
+        for chore in chores:
+            if chore not in self._chores or self._chores[chore].done():
+                self._chores[chore] = spawn(do(chore))
+
+    async def _delete(self) -> None:
+        """What the swept epochs never published, and what was retired."""
+        engine, freed = self._engine, 0
+        unsearched, self._unsearched = self._unsearched, []
+        for published in unsearched:
+            freed += await deletion.delete_others(engine, published.epoch, published.names())
+        freed += await delete_retired(engine)
+        logger.log(
+            logging.INFO if freed else logging.DEBUG,
+            "deleted %d unpublished or retired objects",
+            freed,
+        )
+
+    async def _release(self) -> None:
+        await holds.release_lapsed(self._engine.refs)
+        await replaced.release(self._engine)
+
+    async def _compact(self) -> None:
+        await compaction.compact(self._engine)
+
+    async def _move_packs(self) -> None:
+        await move_packs(self._engine, self._newest)
 
     async def _now(self) -> float:
         """The store's time. While its clocks disagree, turns age only by how long each collector has seen them."""
@@ -161,18 +225,17 @@ class Collector:
             raise Unavailable("it is another collector's turn")
         return taken
 
-    async def _move_log(self, before: int) -> None:
-        await logparts.move_out(self._engine, before)
-        await shelving.shelve(self._engine, before)
+    async def _move_log(self) -> None:
+        await logparts.move_out(self._engine, self._swept.log)
+        await shelving.shelve(self._engine, self._swept.log)
 
-    async def _collect_fully(self, leading: bool) -> None:
-        with _logging_failure():
-            await (full.collect_if_due if leading else full.resume_if_abandoned)(self._engine)
+    async def _collect_fully(self) -> None:
+        await (full.collect_if_due if self._is_leading else full.resume_if_abandoned)(self._engine)
 
-    async def _delete_strays(self, swept: int) -> int:
+    async def _delete_strays(self) -> None:
         """Delete what a paused writer, a late hedge or a repair has put in swept epochs."""
-        if not swept:
-            return 0
+        if not (swept := self._swept.epoch):
+            return
         self._patrolled += 1
         newly = range(max(self._rechecked, swept - max(_RECHECK_AGES)) + 1, swept + 1)
         due = {epoch - age for epoch in newly for age in _RECHECK_AGES if epoch > age}
@@ -182,7 +245,7 @@ class Collector:
             async for published in ledger.read(self._engine, range(epoch, epoch + 1)):
                 freed += await deletion.delete_others(self._engine, epoch, published.names())
         self._rechecked = swept
-        return freed
+        logger.log(logging.INFO if freed else logging.DEBUG, "deleted %d strays", freed)
 
     async def _settle_merges(self) -> None:
         """Look at the next merge records, and settle those of lines that were deleted with no record of their end.

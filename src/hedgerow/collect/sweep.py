@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 import msgspec
 
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, sparing
-from hedgerow.collect.ledger import Names
+from hedgerow.collect.names import Names
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
@@ -30,12 +30,22 @@ async def _ignore(_: keys.Page) -> None:
     pass
 
 
-async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = _ignore) -> int:
-    """Sweep the closed epochs, and return how many objects went. `share` sees every op record on the way."""
+async def sweep(engine: Engine) -> int:
+    """Sweep the closed epochs, and return how many objects went."""
+    freed = 0
+    async for published in record_ledgers(engine):
+        freed += await deletion.delete_others(engine, published.epoch, published.names())
+    return freed + await delete_retired(engine)
+
+
+async def record_ledgers(
+    engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = _ignore
+) -> AsyncIterator[Ledger]:
+    """Those of the closed epochs, whose other objects may then be deleted. `share` sees every op record on the way."""
     refs = engine.refs
     swept, revision = await keys.load(refs, keys.SWEPT, Swept())
     closed = range(swept.epoch + 1, (await epochs.oldest_open(refs)).epoch)
-    packs, written = await _mark_commits(refs, closed.start, share)
+    packs, written = await mark_commits(refs, closed.start, share)
     if look := await sparing.Look.if_due(engine):  # It may be overtaken, so `share` comes first.
         await look.spare(await _unpublished(engine, swept, packs, written), closed.start)
     others = Names()
@@ -47,7 +57,6 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     if (await keys.load(refs, keys.SWEPT, swept))[1] != revision:
         raise keys.Overtaken  # Op records may have left during the scan, so the mark may be incomplete.
     await logparts.erase(engine, dead)
-    freed = 0
     for epoch in closed:
         published = Ledger(epoch, packs.hashes(epoch), others.hashes(epoch))
         guards, changes = await ledger.prepare(engine, published)
@@ -55,10 +64,9 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
         revision = await keys.swap(
             refs, guards | {keys.SWEPT: revision}, changes | {keys.SWEPT: encode(swept)}
         )
-        freed += await deletion.delete_others(engine, epoch, published.names())
+        yield published
     notes = [name for name in await keys.suffixes(refs, keys.PUBLISHED) if epoch_of(name) <= swept.epoch]
     await keys.delete_paced(refs, (keys.PUBLISHED + name for name in notes))
-    return freed + await delete_retired(engine)
 
 
 async def was_left_out(engine: Engine, name: str) -> bool:
@@ -97,9 +105,10 @@ async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[
     return Partial(names) if is_partial else list(names)
 
 
-async def _mark_commits(
-    refs: Refs, first_epoch: int, share: Callable[[keys.Page], Awaitable[None]]
+async def mark_commits(
+    refs: Refs, first_epoch: int, share: Callable[[keys.Page], Awaitable[None]] = _ignore
 ) -> tuple[Names, set[int]]:
+    """The packs from this epoch on that the op records in the refs name, and all the segments that they do."""
     names: set[str] = set()
     written: set[int] = set()
     async for page in keys.pages_ahead(refs, records.OP):
