@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 from typing import Any
 
 import click
@@ -32,7 +33,7 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
     runs = store.enrichments()
     coverage = {ref: _coverage(store, ref) for ref in refs}
     if not refs and cluster.get("spare_failures", 0) >= 0:
-        trunks = [name for name in store.branches() if "/" not in name][:_BRANCHES_SHOWN]
+        trunks = list(islice(_trunks(store), _BRANCHES_SHOWN))
         for ref in dict.fromkeys([*trunks, *(run.trunk for run in runs)]):
             with suppress(NotFound):  # It has been deleted since it was listed.
                 coverage[ref] = _coverage(store, ref)
@@ -63,6 +64,17 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
         )
     else:
         click.echo("No enrichment is under way.")
+
+
+def _trunks(store: Store) -> Iterator[str]:
+    """The branches with no slash in their name. It leaps over the many that jobs keep under one prefix."""
+    from hedgerow.service import messages  # It loads Arrow, which `--help` does without.
+
+    after = ""
+    while page := store.session.call(messages.ListRefs(after, with_state=False)):
+        yield from (ref.name for ref in page if ref.kind == "branch" and "/" not in ref.name)
+        prefix, _, rest = (after := page[-1].name).partition("/")
+        after = max(after, prefix + "/~") if rest else after
 
 
 def _coverage(store: Store, ref: str) -> dict[str, Any]:
