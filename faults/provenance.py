@@ -13,9 +13,9 @@ from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings import config
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.collect import counts, sparing
+from hedgerow.collect.links import gone
 from hedgerow.collect.published import published
 from hedgerow.collect.sweep import was_left_out
-from hedgerow.collect.tally import gone
 from hedgerow.engine.core import Engine
 from hedgerow.errors import HedgerowError
 from hedgerow.format import records

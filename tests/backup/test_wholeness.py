@@ -115,6 +115,8 @@ def test_only_verify_reads_more_than_packs(store, tmp_path, monkeypatch):  # noq
 
     read, get, folder = set(), CheckedObjects.get, tmp_path / "backup"
     monkeypatch.setattr(CheckedObjects, "get", noting)
+    outlines = pack.outlines  # A pack that has just come is read in memory.
+    monkeypatch.setattr(pack, "outlines", lambda name, data: read.add(name) or outlines(name, data))
     assert run() == (first := packs())
     assert not run()
     assert not run()

@@ -5,8 +5,7 @@ from history import History, collect
 from test_tally import SMALL_TABLES
 from world import simulate
 
-from hedgerow.collect import counts, keys, tidying
-from hedgerow.collect.tracing import Tracer
+from hedgerow.collect import counts, keys, mark, tidying
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import pack, records
 from hedgerow.service import messages
@@ -14,8 +13,8 @@ from hedgerow.service import messages
 
 @pytest.fixture
 def packs_read(monkeypatch):
-    names, read = [], Tracer.read
-    monkeypatch.setattr(Tracer, "read", lambda self, some: names.extend(some) or read(self, some))
+    names, read = [], mark.read_quickly
+    monkeypatch.setattr(mark, "read_quickly", lambda objects, some: names.extend(some) or read(objects, some))
     return names
 
 

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 from history import History, collect
+from msgspec import structs
 from test_backups import FolderRefs, back_up, beside
 from test_random_histories import assert_no_surprises
 from test_uploads import SMALL_PARTS, Lab
@@ -14,6 +15,7 @@ from world import EAGER_PARKING, simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.collect import check, full, keys, ledger, logparts, mark, tally, tidying, untidy
+from hedgerow.collect.links import gone
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import sorted_tables
@@ -40,7 +42,7 @@ async def reached(engine, heads):
                 numbers = [each for number in commit.segments for each in (number, *log[number].parts)]
                 assert all(log[number] for number in numbers), "a held part was erased"
                 segments.update(log[number].object for number in numbers)
-    assert not await tally.gone(engine, packs | segments), "something that is held was collected"
+    assert not await gone(engine, packs | segments), "something that is held was collected"
     for name in segments:
         await engine.objects.get(name)
     return packs, segments
@@ -146,15 +148,13 @@ class Garden:
         packs, logged = await published(engine)
         self.logged |= logged
         condemned = await keys.suffixes(engine.refs, records.CONDEMNED)
-        await reached(
-            engine, packs - await tally.gone(engine, packs) - condemned.keys()
-        )  # Any may be pinned.
+        await reached(engine, packs - await gone(engine, packs) - condemned.keys())  # Any may be pinned.
         if has_late_puts:  # Only a check finds garbage that has come back.
             await check.check(engine)
         await collect(process)
         held_packs, held_segments = await reached(engine, await mark.heads(engine))
         packs, logged = await published(engine)
-        assert packs - await tally.gone(engine, packs) == held_packs == packs & stored.keys()
+        assert packs - await gone(engine, packs) == held_packs == packs & stored.keys()
         assert logged == held_segments == (self.logged | logged) & stored.keys()
         vars(self.folder).pop("is_taken", None)
         await back_up(lambda: process, self.folder)
@@ -231,8 +231,8 @@ async def _nothing(*_):
 
 
 def _without(field):
-    by = tally._Linked.by
-    return lambda name, commits: by(name, commits)._replace(**{field: set()})
+    by = tally.Linked.by
+    return lambda name, commits: structs.replace(by(name, commits), **{field: ()})
 
 
 async def _without_parts(self, packs):
@@ -258,7 +258,7 @@ def _never(release):
 @pytest.mark.parametrize(
     "planted",
     [
-        pytest.param((tally._Linked, "by", _without("segments")), id="no links to segments"),
+        pytest.param((tally.Linked, "by", _without("segments")), id="no links to segments"),
         pytest.param((tally.Tally, "_segment_links", _without_parts), id="no links to parts"),
         pytest.param(
             (tally.Tally, "_add", _once_for_many(tally.Tally._add)), id="second links are not counted"

@@ -17,21 +17,24 @@ from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.access import OWNER
-from hedgerow.collect import archive, check, counts, keys, ledger, logparts, parking, tally
+from hedgerow.collect import archive, check, compaction, counts, keys, ledger, logparts, parking, tally
+from hedgerow.collect import names as object_names
 from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import compacted as finding_compacted
 from hedgerow.engine.data import log_pages
 from hedgerow.engine.data import segment_log as log
 from hedgerow.engine.graph import packs
 from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
 from hedgerow.errors import Unavailable
-from hedgerow.format import shelves
+from hedgerow.format import compacted, shelves
 from hedgerow.index import workshop
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.service.errands import serve_with_help
 from hedgerow.service.registry import serve
+from hedgerow.storage import gathering
 from hedgerow.storage.objects import Absent, Damaged, epoch_of, matches
 from hedgerow.storage.refs import Entry, satisfies, up_to_bytes
 
@@ -49,6 +52,13 @@ SMALL_SIZES = [
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
     (shelves, "ENTRIES", 16),
+    (compacted, "STRETCH", 16),
+    (compacted, "STRETCHES_A_RECORD", 2),
+    (compaction, "LEAST_MEMBERS", 2),
+    (compaction, "LEAST_NEW", 4),
+    (finding_compacted, "MANY", 2),
+    (object_names, "MEMORY_BYTES", 300),
+    (gathering, "_MANY_SMALL", 2),
     (ledger, "_INLINE_BYTES", 150),
     (check, "_PACKS_A_STEP", 9),
     (counts, "INLINE_KEYS", 20),

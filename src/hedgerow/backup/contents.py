@@ -4,7 +4,7 @@ The log names the segments. Op records name the packs, so that all can be asked 
 no ref holds too. But records can be lost, so the packs are also followed from the refs, through their parents.
 """
 
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from functools import lru_cache
 from itertools import islice
 from typing import Protocol, cast
@@ -14,8 +14,9 @@ import pyarrow as pa
 from hedgerow.backup import log
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.log import Readable
-from hedgerow.collect.ledger import Ledger, Names
-from hedgerow.collect.mark import Mark
+from hedgerow.collect.ledger import Ledger
+from hedgerow.collect.mark import Mark, linked_packs
+from hedgerow.collect.names import Names
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.sorted_tables import SortedTables
@@ -27,12 +28,15 @@ from hedgerow.format.records import Ref, Root, SortedTable, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, epoch_of
 
-_BLOCKS_AT_ONCE = 4096
+NAMES_AT_ONCE = 4096
 _ARCHIVE_COLUMNS = {"key": pa.string(), "value": pa.binary()}
 
 
 class Copy(Readable, Protocol):
     """An object can be read once it has been needed."""
+
+    at_hand: dict[str, Bytes]
+    """Some of the objects that the last `need` brought."""
 
     async def need(self, names: Sequence[str]) -> None: ...
 
@@ -88,7 +92,11 @@ class Walk:
         """Those of epochs that `base` had swept, which new records name. It should have had all that are not gone."""
         self.replaced: dict[int, str] = {}
         """The objects of the entries in the parts of the log that only `base` has."""
-        self._packs, self.gone, self._others = Names(), Names(), Names()
+        self._packs, self.gone, self._others = (
+            Names(may_spill=True),
+            Names(may_spill=True),
+            Names(may_spill=True),
+        )
         self.gone.update(cut.condemned_packs())  # Those that others reach are needed after all.
         self._erased: list[int] = []
         self._named = lru_cache(1)(lambda epoch: self._packs.of(epoch) - self.gone.of(epoch))
@@ -98,15 +106,32 @@ class Walk:
         return await self._copy.get(name, span)
 
     async def run(self) -> None:
-        await self.mark(mark := Mark(self.commits), await self.need_named())
+        mark, linked = Mark(self.commits, may_spill=True), Names(may_spill=True)
+
+        def mark_at_hand(packs: set[str]) -> None:
+            """To read them back one by one would take longer than all the rest."""
+            for name in (found := sorted(packs.intersection(self._copy.at_hand))):
+                commits = pack.outlines(name, self._copy.at_hand[name])
+                linked.update(linked_packs(name, commits) - packs)
+                for number in (number for commit in commits for number in commit.segments):
+                    mark.add(number)
+            mark.packs.update(found)
+
+        heads = await self.need_named(mark_at_hand)
+        for epoch in linked.epochs():
+            await mark.walk(linked.of(epoch))
+        await self.mark(mark, heads)
         if number := next(filter(mark.wrote, self._erased), 0):
             raise HedgerowError(
                 f"a commit needs segment {number}, which the store to be copied has erased: "
                 "run `hedgerow check` on it"
             )
 
-    async def need_named(self) -> set[str]:
-        """Returns the heads' packs. Objects that name others come first, since the collector often replaces them."""
+    async def need_named(self, on_need: Callable[[set[str]], None] = lambda _: None) -> set[str]:
+        """Returns the heads' packs. Objects that name others come first, since the collector often replaces them.
+
+        `on_need` is given an epoch's named packs each time that some of them have been needed.
+        """
         need = self._copy.need
         known = self._base.epoch.parked if self._base else ()
         tables = [table for table in self._cut.epoch.parked if table not in known]
@@ -119,7 +144,10 @@ class Walk:
             self._note(await archived(self._copy, segment))
         self._note(self._new(*records.SETTLED))
         for epoch in sorted({*self._packs.epochs(), *self._others.epochs()}):
-            await need(sorted(self._named(epoch) | self._others.of(epoch)))
+            names = sorted(self._named(epoch) | self._others.of(epoch))
+            for start in range(0, len(names), NAMES_AT_ONCE):
+                await need(names[start : start + NAMES_AT_ONCE])
+                on_need(self._named(epoch))
         changed = heads(self._cut, self._copy, self._new(records.REF), tables)
         return {pack.split(head)[0] async for _, head in changed}
 
@@ -140,11 +168,11 @@ class Walk:
 
     async def _follow_log(self) -> list[Segment]:
         """Returns the new segments of the archive. Parts may overlap and disagree, so each one is read."""
-        blocks = Names()
+        blocks = Names(may_spill=True)
         async for part in log.parts(self._copy, self._cut, self._base):
             blocks.update([part.entries] if isinstance(part.entries, str) else ())
         names = (name for epoch in blocks.epochs() for name in sorted(blocks.of(epoch)))
-        while some := list(islice(names, _BLOCKS_AT_ONCE)):
+        while some := list(islice(names, NAMES_AT_ONCE)):
             await self._copy.need(some)
         archive = {}
         async for part in log.parts(self._copy, self._cut, self._base):

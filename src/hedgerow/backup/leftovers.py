@@ -6,8 +6,8 @@ from contextlib import suppress
 from hedgerow.backup.contents import Walk
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.log import Readable
-from hedgerow.collect.ledger import Names
 from hedgerow.collect.mark import Mark
+from hedgerow.collect.names import Names
 from hedgerow.format.pack import StoredCommit
 from hedgerow.storage.objects import Bytes, Lost, Objects, Span
 
@@ -15,13 +15,13 @@ from hedgerow.storage.objects import Bytes, Lost, Objects, Span
 async def delete(objects: Objects, base: Cut | None, cut: Cut, readable: Readable) -> None:
     """Keep what the last whole backup needs, and what the new cut does. If that cannot be told, keep all."""
     with suppress(Lost):
-        kept, spare = Names(), Names()
+        kept, spare = Names(may_spill=True), Names(may_spill=True)
         if base:
             await _Listing(base, readable, kept).fill(is_exact=True)
         for epoch in await objects.epochs():
             spare.update(set(await objects.names(epoch)) - kept.of(epoch))
         if spare.epochs():
-            await _Listing(cut, readable, wanted := Names()).fill(is_exact=False)
+            await _Listing(cut, readable, wanted := Names(may_spill=True)).fill(is_exact=False)
             for epoch in spare.epochs():
                 await objects.delete(sorted(spare.of(epoch) - wanted.of(epoch)))
 
@@ -33,6 +33,7 @@ class _Listing:
         self._cut = cut
         self._readable = readable
         self._names = names
+        self.at_hand: dict[str, Bytes] = {}
 
     async def fill(self, *, is_exact: bool) -> None:
         """Unless `is_exact`, it does without lost packs, as the run may."""

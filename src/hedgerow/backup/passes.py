@@ -10,23 +10,24 @@ import os
 from collections.abc import Awaitable, Callable, Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import takewhile
 from typing import TypeAlias
 
 from hedgerow.api.outcomes import Copied
 from hedgerow.backup import contents, garbage, increments, lost_audio, protocol
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import Exchange
-from hedgerow.collect.ledger import Names
+from hedgerow.collect.names import Names
 from hedgerow.engine.coordination.lease import SLOW_SECONDS
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
-from hedgerow.storage.gathering import get_many
+from hedgerow.storage.gathering import SMALL_BYTES, get_many, get_small
 from hedgerow.storage.objects import Bytes, Lost, Objects, Span, is_intact
 from hedgerow.util.tasks import map_limited, offload
 
 CALLS_AT_ONCE = 8
 _ALL_EPOCHS = 1 << 62
 _MAX_PASSES = 20
-_NAMES_AT_ONCE = 4096
 _ANSWER_BYTES = 8 << 20
 
 Progress: TypeAlias = Callable[[int], object]
@@ -43,16 +44,17 @@ async def read_some(objects: Objects, names: Sequence[str]) -> list[Bytes | None
             return await objects.get(name)
         return None
 
-    found: list[Bytes | None] = []
-    count = 1
-    while step := names[len(found) : len(found) + count]:
+    small, found, count = await get_small(objects, names), list[Bytes | None](), 1
+    others = [name for name in names if name not in small]
+    while step := others[len(found) : len(found) + count]:
         try:
             found += await get_many(objects, [(name, None) for name in step])
         except Lost:
             found += await map_limited(read, step)
         sizes = [len(data) if data else 1 for data in found]
         count = max(0, min(4 * len(found), (_ANSWER_BYTES - sum(sizes)) // max(sizes)))
-    return found
+    given = {**small, **dict(zip(others, found, strict=False))}
+    return [given[name] for name in takewhile(given.__contains__, names)]
 
 
 def _require_intact(given: list[tuple[str, Bytes | None]]) -> None:
@@ -81,10 +83,10 @@ class Copier:
     local: Objects
     """Whichever side is the folder. The objects that name others are read from it."""
     progress: Progress
-    brought: set[str] = field(default_factory=set)
+    brought: Names = field(default_factory=partial(Names, may_spill=True))
     size_bytes: int = 0
     passes: int = 0
-    needed: Names = field(default_factory=Names)
+    needed: Names = field(default_factory=partial(Names, may_spill=True))
     """By the last pass."""
     dropped: set[str] | None = None
     """If that pass built on an earlier cut, what is of no more use unless it was needed."""
@@ -119,7 +121,8 @@ class Copier:
         """Call it last."""
         if self.harm:
             raise HedgerowError(f"the copy is made, but lacks {self.harm}: run `hedgerow check` on it")
-        return Copied(len(self.brought), self.size_bytes, self.lost)
+        count = sum(len(self.brought.of(epoch)) for epoch in self.brought.epochs())
+        return Copied(count, self.size_bytes, self.lost)
 
     async def _do_without(self, cut: Cut, lost: set[str]) -> Cut:
         self.lost = len(lost)
@@ -184,13 +187,14 @@ class _Pass:
             name: data for name, data in cut.packs.items() if is_intact(name, data)
         }
         self._lost: set[str] = set()
+        self.at_hand: dict[str, Bytes] = {}
 
     async def run(self, base: Cut | None) -> set[str]:
         """Returns the objects that the source could not give."""
         self._copier.passes += 1
         try:
             if not (base and await self._build_on(base)):
-                self._copier.needed, self._copier.dropped = Names(), None
+                self._copier.needed, self._copier.dropped = Names(may_spill=True), None
                 await contents.Walk(self._cut, None, self).run()
         except Lost as error:
             if not self._lost:
@@ -200,7 +204,7 @@ class _Pass:
     async def _build_on(self, base: Cut) -> bool:
         """Whether that ends the pass."""
         copier, walk = self._copier, contents.Walk(self._cut, base, self)
-        copier.needed = Names()
+        copier.needed = Names(may_spill=True)
         await walk.run()
         if not self._lost:
             copier.dropped = await increments.dropped(base, self._cut, walk, self, copier.lacking)
@@ -213,8 +217,9 @@ class _Pass:
 
     async def need(self, names: Sequence[str]) -> None:
         self._copier.needed.update(names)
-        for start in range(0, len(names), _NAMES_AT_ONCE):
-            lacking = await self._copier.lacking(names[start : start + _NAMES_AT_ONCE])
+        for start in range(0, len(names), contents.NAMES_AT_ONCE):
+            self.at_hand.clear()
+            lacking = await self._copier.lacking(names[start : start + contents.NAMES_AT_ONCE])
             if riding := [(name, self._riding[name]) for name in lacking if name in self._riding]:
                 await self._keep(riding)
             left = [name for name in lacking if name not in self._riding]
@@ -250,5 +255,6 @@ class _Pass:
         copier = self._copier
         await copier.put(found)
         copier.brought.update(name for name, _ in found)
+        self.at_hand.update(each for each in found if len(each[1]) <= SMALL_BYTES)
         copier.size_bytes += sum(len(data) for _, data in found)
         copier.progress(copier.size_bytes)

@@ -16,7 +16,7 @@ from hedgerow.storage.objects import NAME, Bytes
 
 T = TypeVar("T")
 
-OBJECTS_A_READ = 256
+OBJECTS_A_READ = 1024
 
 ObjectName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{NAME.pattern}\Z")]
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]

@@ -25,7 +25,7 @@ from hedgerow.backup.increments import Lacking
 from hedgerow.backup.log import Readable
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
-from hedgerow.collect.ledger import Names
+from hedgerow.collect.names import Names
 from hedgerow.engine import identity
 from hedgerow.errors import HedgerowError, InvalidInput, WrongStore
 from hedgerow.format import marks, records
@@ -86,11 +86,13 @@ async def save(
     await _publish(refs, objects, before, cut, {**_decided(cut, copier.needed), **noted})
     if copier.dropped is None:
         await _delete_all_but(objects, copier.needed)
-    else:  # An earlier pass may have brought what the last did not need.
-        spare = groupby(sorted(copier.dropped | (copier.brought if copier.passes > 1 else set())), epoch_of)
+    else:
+        spare = groupby(sorted(copier.dropped), epoch_of)
         await objects.delete(
             [n for epoch, names in spare for n in sorted(set(names) - copier.needed.of(epoch))]
         )
+        for epoch in copier.brought.epochs() if copier.passes > 1 else ():
+            await objects.delete(sorted(copier.brought.of(epoch) - copier.needed.of(epoch)))
     if folder:
         await folder.join_loose()
         await folder.record(refs)  # While it is untidy, or the last run's sums could vouch for this one.

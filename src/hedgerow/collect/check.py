@@ -10,7 +10,7 @@ import asyncio
 import time
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from itertools import filterfalse
 from typing import NamedTuple
@@ -19,10 +19,10 @@ from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Checked, Finding
 from hedgerow.collect import (
+    compaction,
     deletion,
     epochs,
     keys,
-    ledger,
     logparts,
     lost_parts,
     mark,
@@ -31,21 +31,21 @@ from hedgerow.collect import (
     untidy,
 )
 from hedgerow.collect.counts import Counts, Miscounted
-from hedgerow.collect.ledger import Names
-from hedgerow.collect.mark import Outline
+from hedgerow.collect.inspection import Inspector, InspectPacks, SoundPack
+from hedgerow.collect.links import gone
+from hedgerow.collect.names import Names
 from hedgerow.collect.progress import Progress
 from hedgerow.collect.sweep import Swept
-from hedgerow.collect.tally import gone
 from hedgerow.collect.unrecorded import Unrecorded
 from hedgerow.engine import identity
 from hedgerow.engine.cells import index_check
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.format import pack, records
-from hedgerow.format.pack import Pointer
+from hedgerow.format.pack import Outline, Pointer
 from hedgerow.format.published import names_from
 from hedgerow.format.segment import Segment
-from hedgerow.storage.copies import Copies, Mending, NotingLosses, Verdict, verify_copies
+from hedgerow.storage.copies import Auditing, Copies, Mending, NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost, epoch_of, hash_of
 from hedgerow.util.tasks import abandon, finish, map_limited, spawn
 
@@ -53,11 +53,10 @@ MAX_FINDINGS = 1000
 _PACKS_A_STEP = 20_000
 _EPOCHS_A_STEP = 1000
 _EPOCHS_AT_ONCE = 4
-_SEGMENTS_AT_ONCE = 1024
 
 
 async def check(engine: Engine) -> Checked:
-    """It changes nothing, except that a wrong index is rebuilt, and a cluster sees to its damaged objects."""
+    """It changes nothing, but has damaged copies, a wrong index and lost compacted rows made again."""
     await engine.verify_refs()
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
     objects, checking = engine.objects, _Check(engine)
@@ -106,7 +105,7 @@ class _Check:
         self._heads = Names()
         self._waiting: defaultdict[int, set[str]] = defaultdict(set)
         self._packs: defaultdict[int, set[str]] = defaultdict(set)
-        """By epoch, those that have yet to be read, and those that were and have yet to be verified."""
+        """By epoch, those to be read, and those that were and are to be verified, with the segments of sound ones."""
         self._segments: defaultdict[int, dict[int, Segment]] = defaultdict(dict)
         """By epoch, those that have yet to be verified."""
         self._upkeep, self._counts = Names(), Names()
@@ -120,6 +119,8 @@ class _Check:
         """Their hashes, by epoch. An older commit may yet name a part."""
         self._unrecorded = Unrecorded(engine)
         self._indexes = dict(engine.index.copies())
+        self._rebuilt: list[str] = []
+        self._inspector: Inspector | None = None
         self._index_failure: Unavailable | None = None
         self._unread: dict[str, Unavailable] = {}
         """The packs at which the walk stopped."""
@@ -153,7 +154,9 @@ class _Check:
                 self._counts.update(names)
             are_counts_lost = False
         await self._resume()
-        await self._go_back(set(await engine.objects.epochs()))
+        self._inspector = Inspector(engine, self._swept, self._is_due, self._inspection)
+        with closing(self._inspector):
+            await self._go_back(set(await engine.objects.epochs()))
         await self._conclude()
         if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
@@ -161,6 +164,9 @@ class _Check:
         if self._remains and self._is_complete and not (report.kept or self._lost):
             with suppress(Unauthorized, Unavailable):
                 await self._call_for_a_collection(are_counts_lost)
+        if self._lost:
+            with suppress(Unauthorized, Unavailable):
+                await compaction.drop_objects(engine, self._lost.__contains__)
         await progress.save(engine.refs, None)
         return report
 
@@ -215,10 +221,18 @@ class _Check:
         async def look(epoch: int) -> _Verified:
             upkeep = self._upkeep.of(epoch)
             held = step.held.get(epoch, set()) | (upkeep if epoch in due else set())
-            found = await verify_copies(objects, sorted(held - step.riding))
+            known = (
+                await objects.verify_epoch(epoch) if epoch in due and isinstance(objects, Auditing) else {}
+            )
+
+            async def verify(names: set[str]) -> dict[str, Copies]:
+                found = {name: known[name] for name in names.intersection(known)}
+                return found | await verify_copies(objects, sorted(names.difference(known)))
+
+            found = await verify(held - step.riding)
             listed = await objects.names(epoch) if epoch in due else []
-            unreached = sorted(set(listed) - held) if isinstance(objects, Mending) else []
-            return _Verified(held, upkeep, found, listed, await verify_copies(objects, unreached))
+            unreached = set(listed) - held if isinstance(objects, Mending) else set()
+            return _Verified(held, upkeep, found, listed, await verify(unreached))
 
         try:
             for at, epoch in enumerate(order):
@@ -297,30 +311,33 @@ class _Check:
             else:
                 raise Unavailable(f"{what} could not be read for a while")
 
+    @property
+    def _tests_index(self) -> bool:
+        """Segments that are lost or damaged have been reported, and no index can get past them."""
+        return bool(self._indexes) and not (
+            self._report.missing or self._is_unreadable or self._index_failure
+        )
+
     async def _test_index(self, segments: dict[int, Segment]) -> None:
-        """Segments that are lost or damaged have been reported, and no index can get past them.
-
-        An index may lack a part, which was lost when it came by.
-        """
-        tested = sorted(each for each in segments.items() if each[1].producer != records.PART_PRODUCER)
-
-        async def test(start: int) -> None:
-            if self._indexes and not (self._report.missing or self._is_unreadable or self._index_failure):
-                batch = dict(tested[start : start + _SEGMENTS_AT_ONCE])
-                for name, number in (
+        try:
+            for batch in index_check.batches(segments):
+                wrong = (
                     await index_check.mend(self._engine, dict(self._indexes), batch)
-                ).items():
+                    if self._tests_index
+                    else {}
+                )
+                for name, number in wrong.items():
                     if self._indexes.pop(name, None):
+                        self._rebuilt.append(name)
                         self._report.damaged += 1
                         self._note(
                             Finding("damaged", name, f"it was wrong about segment {number}, and is rebuilt")
                         )
-
-        try:
-            for start in range(0, len(tested), _SEGMENTS_AT_ONCE):
-                await test(start)
         except Unavailable as error:  # A loss that is found later may explain it.
             self._index_failure = error
+
+    def _inspection(self, packs: list[str]) -> InspectPacks:
+        return InspectPacks(self._engine.store.name, packs, self._tests_index, list(self._rebuilt))
 
     async def _riding(self) -> set[str]:
         """Any other pack that has been read is an object by now."""
@@ -368,28 +385,42 @@ class _Check:
         while first == stop or (first > max(0, stop - _EPOCHS_A_STEP) and count < _PACKS_A_STEP):
             first = max(0, first - 1)
             self._await(self._heads.of(first))
-            known = await self._read_epoch(first) if first in self._waiting else {}
+            sound, known = await self._read_epoch(first) if first in self._waiting else ({}, {})
+            count += self._follow_sound(first, sound)
             while (epoch := max(self._waiting, default=-1)) >= first:
                 wave = sorted(self._waiting.pop(epoch) - self._packs[epoch])
                 self._packs[epoch].update(wave)
                 if unknown := [name for name in wave if name not in known]:
                     known |= zip(unknown, await map_limited(self._read, unknown), strict=True)
                 for name in wave:
-                    for position, commit in enumerate(known[name]):
-                        commits[pack.pointer(name, position)] = commit
-                        self._await({*commit.packs, *[it[: len(name)] for it in commit.parents]} - {name})
+                    commits.update((pack.pointer(name, at), it) for at, it in enumerate(known[name]))
+                    self._await(mark.linked_packs(name, known[name]))
+                count += self._follow_sound(first, sound)
                 count += len(wave)
             if not first:
                 break
         return first, commits
 
-    async def _read_epoch(self, epoch: int) -> dict[str, list[Outline]]:
+    def _follow_sound(self, epoch: int, sound: dict[str, SoundPack]) -> int:
+        """Follow the links from the waiting packs for as long as they lead to these. Returns how many it came to."""
+        if not sound:
+            return 0
+        held, left, count = self._packs[epoch], list(self._waiting.pop(epoch, ())), len(sound)
+        others = set[str]()
+        while left:
+            if found := sound.pop(name := left.pop(), None):
+                held.add(name)
+                held.update(found.objects)
+                left += found.links
+            elif name not in held:
+                others.add(name)
+        self._await(others)
+        return count - len(sound)
+
+    async def _read_epoch(self, epoch: int) -> tuple[dict[str, SoundPack], dict[str, list[Outline]]]:
         """Its packs all at once. Following the parents would take a call for each."""
-        with suppress(Unavailable):
-            async for published in ledger.read(self._engine, [epoch] * (0 < epoch <= self._swept)):
-                stored = published.packs().intersection(await self._engine.objects.names(epoch))
-                return await mark.read_quickly(self._engine.objects, sorted(stored))
-        return {}
+        sound, others = await self._inspector.of(epoch) if self._inspector else ({}, [])
+        return sound, await mark.read_quickly(self._engine.objects, others)
 
     async def _read(self, name: str) -> list[Outline]:
         try:
@@ -442,7 +473,7 @@ class _Check:
             replaced = upkeep - self._upkeep.of(epoch) if self._is_complete else set()
             found = {name: copies for name, copies in found.items() if name not in replaced}
         self._report.objects += len(found)
-        for name, copies in found.items():
+        for name, copies in sorted(each for each in found.items() if not each[1].is_perfect):
             if not copies.is_readable:
                 self._lost.add(name)
                 if copies.damaged and copies.unreachable:
@@ -456,12 +487,12 @@ class _Check:
                 self._is_unreadable |= not copies.is_readable
                 self._report.damaged += 1
                 self._note(Finding("damaged", name, copies.describe()))
-            elif copies.missing or copies.unreachable or not copies.is_covered:
+            else:
                 self._report.short_of_copies += 1
 
     def _judge_unreached(self, found: Mapping[str, Copies]) -> None:
         """A pin by id, or newer refs, may yet need them. So they are mended like any other, if they can be."""
-        for name, copies in found.items():
+        for name, copies in sorted(each for each in found.items() if not each[1].is_perfect):
             if copies.is_readable and copies.damaged:
                 self._report.damaged += 1
                 self._note(Finding("damaged", name, copies.describe()))

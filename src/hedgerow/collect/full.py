@@ -12,12 +12,25 @@ from contextlib import suppress
 from datetime import datetime
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import deletion, epochs, holds, keys, logparts, mark, parts, replaced, sparing, untidy
+from hedgerow.collect import (
+    compaction,
+    deletion,
+    epochs,
+    holds,
+    keys,
+    logparts,
+    mark,
+    parts,
+    replaced,
+    sparing,
+    untidy,
+)
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.counts import Counts, Miscounted
+from hedgerow.collect.links import gone
 from hedgerow.collect.retries import with_retries
 from hedgerow.collect.sweep import Swept, delete_retired, sweep
-from hedgerow.collect.tally import Garbage, Tally, gone
+from hedgerow.collect.tally import Garbage, Tally
 from hedgerow.collect.tidying import Tidier
 from hedgerow.collect.tracing import Tracer
 from hedgerow.engine.coordination.lease import Lease, has_lapsed
@@ -183,6 +196,7 @@ class _Collection:
         await sparing.forget_ended(self._engine)
         names = sorted({*garbage.packs, *garbage.segments.values()})
         async with untidy.meanwhile(self._refs, names):
+            await compaction.drop_rows(self._engine, garbage.segments)
             await tally.release(garbage)
             await logparts.erase(self._engine, sorted(garbage.segments))
             await replaced.make_room(self._engine, self._objects)

@@ -1,46 +1,18 @@
 """Ledgers: for each swept epoch, the objects that were published in it. Anything else there is garbage for ever."""
 
-from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Sequence
-from itertools import groupby
-from operator import itemgetter
+from collections.abc import AsyncIterator, Sequence
 
 from hedgerow.collect import epochs
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format.published import Ledger as Ledger
-from hedgerow.format.published import ledger_key, names_from
+from hedgerow.format.published import ledger_key
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import epoch_of, hash_of
 
 _INLINE_BYTES = 64 << 10
 _MOST_INLINE_BYTES = 2 << 20
 """While there is no room for an object, since nothing is freed until the ledger is recorded."""
 _LEDGERS_AT_ONCE = 64
-_PREFIX, _HASH = itemgetter(slice(8)), itemgetter(slice(8, None))
-
-
-class Names:
-    """Names of objects, in 20 bytes each."""
-
-    def __init__(self) -> None:
-        self._hashes: defaultdict[int, bytearray] = defaultdict(bytearray)
-
-    def add(self, name: str) -> None:
-        self._hashes[epoch_of(name)] += hash_of(name)
-
-    def update(self, names: Iterable[str]) -> None:
-        for prefix, group in groupby(names, _PREFIX):
-            self._hashes[epoch_of(prefix)] += bytes.fromhex("".join(map(_HASH, group)))
-
-    def epochs(self) -> list[int]:
-        return sorted(self._hashes)
-
-    def hashes(self, epoch: int) -> bytes:
-        return bytes(self._hashes.get(epoch, b""))
-
-    def of(self, epoch: int) -> set[str]:
-        return names_from(epoch, self.hashes(epoch))
 
 
 async def prepare(engine: Engine, ledger: Ledger) -> tuple[dict[str, int], dict[str, bytes | None]]:

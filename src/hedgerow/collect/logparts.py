@@ -5,7 +5,7 @@ goes only after the pieces in which it returns are there. Readers take the small
 """
 
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import groupby, islice
@@ -46,16 +46,18 @@ async def chosen(engine: Engine, numbers: Iterable[int]) -> AsyncIterator[tuple[
     wanted = set(numbers)
     blocks = (list(its) for _, its in groupby(sorted(wanted), lambda number: number // BLOCK))
     while some := [range(its[0], its[-1] + 1) for its in islice(blocks, keys.LANES)]:
-        for found in await map_limited(partial(_read, engine), some):
+        for found in await map_limited(partial(_read, engine, only=wanted), some):
             for each in found:
                 if each[0] in wanted:
                     yield each
 
 
-async def _read(engine: Engine, numbers: range) -> Iterable[tuple[int, Segment | None]]:
+async def _read(
+    engine: Engine, numbers: range, only: Container[int] | None = None
+) -> Iterable[tuple[int, Segment | None]]:
     found: list[Segment | None] = []
     while len(found) < len(numbers):
-        if not (more := await engine.log.read(numbers[len(found)], len(numbers) - len(found))):
+        if not (more := await engine.log.read(numbers[len(found)], len(numbers) - len(found), only)):
             raise Unavailable(f"the log ends before segment {numbers[len(found)]}")
         found += more
     return zip(numbers, found, strict=False)

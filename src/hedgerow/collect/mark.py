@@ -3,21 +3,22 @@
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from hedgerow.collect import keys, ledger, logparts
-from hedgerow.collect.ledger import Names
+from hedgerow.collect.names import Names
 from hedgerow.collect.sweep import roots
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.operations import directory
 from hedgerow.errors import Unavailable
 from hedgerow.format import pack, records
-from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.format.pack import Outline, Pointer, StoredCommit
 from hedgerow.format.records import Ref, decode
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.gathering import get_many
-from hedgerow.storage.objects import Lost, Objects, epoch_of
+from hedgerow.storage.gathering import get_many, get_small
+from hedgerow.storage.objects import NAME_LENGTH, Lost, Objects, epoch_of
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import map_limited
 
 _PACKS_AT_ONCE = 16
@@ -38,9 +39,9 @@ class Links(Protocol):
 
 
 class Mark:
-    def __init__(self, read: Callable[[str], Awaitable[Sequence[Links]]]) -> None:
+    def __init__(self, read: Callable[[str], Awaitable[Sequence[Links]]], may_spill: bool = False) -> None:
         self._read = read
-        self.packs = Names()
+        self.packs = Names(may_spill=may_spill)
         self._segments = bytearray()
 
     async def walk(self, heads: Iterable[str]) -> None:
@@ -77,29 +78,27 @@ async def read_commits(engine: Engine, name: str) -> list[StoredCommit]:
     return list(pack.decode(name, await Packs(engine.refs, engine.objects).read_old(name)).commits)
 
 
-class Outline(NamedTuple):
-    """What upkeep needs of a commit."""
-
-    parents: Sequence[Pointer]
-    packs: Sequence[str]
-    segments: Sequence[int]
-    seals: Sequence[bytes]
-    op_id: str
-
-    @classmethod
-    def of(cls, commits: Iterable[StoredCommit]) -> list["Outline"]:
-        return [cls(it.parents, it.packs, it.segments, it.seals, it.op_id) for it in commits]
+def linked_packs(name: str, commits: Iterable[Links]) -> set[str]:
+    """The others that the commits of this pack keep."""
+    found = {parent[:NAME_LENGTH] for commit in commits for parent in commit.parents}
+    found.update(other for commit in commits for other in commit.packs)
+    found.discard(name)
+    return found
 
 
 async def read_quickly(objects: Objects, names: Sequence[str]) -> dict[str, list[Outline]]:
     """Read packs in bulk. It leaves out a batch that meets any trouble, which `read_commits` can then explain."""
     found: dict[str, list[Outline]] = {}
+    small = await get_small(objects, names)
 
     async def read(start: int) -> None:
-        wanted = [(name, None) for name in names[start : start + _PACKS_A_READ]]
+        await pace.give_way()
+        batch = names[start : start + _PACKS_A_READ]
+        found.update((name, pack.outlines(name, small.pop(name))) for name in batch if name in small)
         with suppress(Unavailable):
+            wanted = [(name, None) for name in batch if name not in found]
             for (name, _), data in zip(wanted, await get_many(objects, wanted), strict=True):
-                found[name] = Outline.of(pack.decode(name, data).commits)
+                found[name] = pack.outlines(name, data)
 
     await map_limited(read, range(0, len(names), _PACKS_A_READ), 2)
     return found
@@ -128,7 +127,7 @@ async def lost_upkeep(engine: Engine) -> str:
     try:
         for name in await unlisted(engine, await directory.objects(engine)):
             await engine.objects.get(name)
-        what = "a shelf or a block of their log"
+        what = "a block of their log"
         for name in await unlisted(engine, await logparts.objects(engine)):
             await engine.objects.get(name)
     except Lost as error:

@@ -3,8 +3,8 @@
 from collections.abc import AsyncIterator
 
 from hedgerow.collect import deletion, keys, ledger, logparts, mark, sparing
+from hedgerow.collect.links import gone
 from hedgerow.collect.sweep import Swept, was_left_out
-from hedgerow.collect.tally import gone
 from hedgerow.engine.core import Engine
 from hedgerow.format import records
 from hedgerow.format.published import read_ops

@@ -8,17 +8,17 @@ linked only from packs that no ref reaches. So all garbage is found from the few
 
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import aclosing
 from dataclasses import dataclass, field
 from itertools import groupby
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
-from hedgerow.collect import keys, ledger, logparts, untidy
+from hedgerow.collect import keys, ledger, links, logparts, untidy
 from hedgerow.collect.counts import Counts, Miscounted
-from hedgerow.collect.ledger import Ledger
-from hedgerow.collect.mark import Links
+from hedgerow.collect.links import Linked
 from hedgerow.collect.tracing import Tracer
 from hedgerow.engine.core import Engine
-from hedgerow.format import pack, records
+from hedgerow.format import records
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import epoch_of, epoch_prefix, hash_of
 from hedgerow.util.tasks import Cache
@@ -35,20 +35,6 @@ _LEDGER_BYTES = 16 << 20
 
 Choice: TypeAlias = Callable[[list[str], bool], Awaitable[Collection[str]]]
 """Given some packs that nothing holds, or parts if the flag is set, it says which may go."""
-
-
-class _Linked(NamedTuple):
-    packs: set[str]
-    segments: set[int]
-
-    @classmethod
-    def by(cls, name: str, commits: Iterable[Links]) -> "_Linked":
-        self = cls(set(), set())
-        for commit in commits:
-            self.packs.update(commit.packs, [pack.split(parent)[0] for parent in commit.parents])
-            self.segments.update(commit.segments)
-        self.packs.discard(name)
-        return self
 
 
 @dataclass
@@ -74,7 +60,7 @@ class Tally:
         self._tracer = tracer
         self._guard = guard
         self._ledgers: Cache[bytes] = Cache(_LEDGER_BYTES)
-        self._unheld: dict[str, _Linked] = {}
+        self._unheld: dict[str, Linked] = {}
         """The links of the packs that have seemed to be garbage."""
 
     async def doubt_old_epochs(self, before: int) -> None:
@@ -92,15 +78,18 @@ class Tally:
         new_heads = {
             e: set(its) for e, its in groupby(sorted(h for h in heads if epoch_of(h) >= first), epoch_of)
         }
-        async for located in ledger.locate(self._engine, range(first, before)):
-            published = await ledger.load(self._engine, located)
-            packs = await self._count_epoch(published, new_heads.get(published.epoch, set()), before, changes)
-            self.counts.update({_NEXT_EPOCH: published.epoch + 1})
-            self.counts.update({_LEDGER + located: 1} if isinstance(located, str) else {})
-            if (unsaved := unsaved + 1 + packs) >= _PACKS_A_SAVE:
-                await self._add(changes)
-                await self.counts.save(self._guard)
-                unsaved, changes = 0, Counter()
+        async with aclosing(
+            links.of_epochs(self._engine, self._tracer.objects, range(first, before))
+        ) as epochs:
+            async for epoch in epochs:
+                number = epoch.published.epoch
+                packs = await self._count_epoch(epoch, new_heads.get(number, set()), before, changes)
+                self.counts.update({_NEXT_EPOCH: number + 1})
+                self.counts.update({_LEDGER + epoch.object: 1} if epoch.object else {})
+                if (unsaved := unsaved + 1 + packs) >= _PACKS_A_SAVE:
+                    await self._add(changes)
+                    await self.counts.save(self._guard)
+                    unsaved, changes = 0, Counter()
         await self._count_log((await keys.load(self._engine.refs, records.LOG_END, 0))[0], changes)
         await self._add(changes)
 
@@ -110,14 +99,14 @@ class Tally:
         """What is held neither by these packs, nor by one that may not go. It has no segment from `before` on."""
         held, loose = set[str](), await self.counts.suffixes(_LOOSE)
         untraced = set(unread := await self.counts.suffixes(_UNREAD))
-        await self._hold([_Linked(set(heads), set())], held)
+        await self._hold([Linked(tuple(heads))], held)
         while True:
             garbage = await self._unheld_packs(loose, held, set(unread), choice, most_packs)
             if not (staying := sorted(untraced - garbage.packs)):
                 break
             untraced.difference_update(staying)
-            await self._hold([_Linked.by(name, await self._tracer.trace(name)) for name in staying], held)
-        segments = Counter(await self._segment_links(self._unheld[name] for name in garbage.packs))
+            await self._hold([Linked.by(name, await self._tracer.trace(name)) for name in staying], held)
+        segments = Counter(await self._segment_links([self._unheld[name] for name in garbage.packs]))
         garbage.dropped.update(segments)
         await self._add_segments(garbage, {*segments, *_of_kind(_SEGMENT, loose)}, held, before, choice)
         return garbage
@@ -148,24 +137,28 @@ class Tally:
         return {name for name, *found in zip(names, ledgers, packs, strict=True) if max(found) > 0}
 
     async def _count_epoch(
-        self, published: Ledger, heads: set[str], before: int, changes: Counter[str]
+        self, epoch: links.Epoch, heads: set[str], before: int, changes: Counter[str]
     ) -> int:
+        published, listed, found = epoch.published, epoch.published.packs(), epoch.links
         self._ledgers.put(published.epoch, published.pack_hashes, len(published.pack_hashes) + 100)
-        listed = published.packs()
-        packs, unlisted = sorted(listed - await gone(self._engine, listed)), sorted(heads - listed)
+        known = {name: linked for name, linked in found.items() if linked}
+        packs, unlisted = sorted(listed - (found.keys() - known.keys())), sorted(heads - listed)
         if len(packs) < len(listed) and not self.counts.is_new:  # A collection died before it saved.
             await untidy.note(self._engine.refs, [published.epoch])
-        changes.subtract(_PACK + name for name in packs)
+        changes.subtract([_PACK + name for name in packs])
         changes.update(_PACK + name for name in unlisted)
-        await self._count_links(packs + unlisted, before, changes)
+        await self._count_links(packs + unlisted, before, changes, known)
         return len(packs)
 
-    async def _count_links(self, names: list[str], before: int, changes: Counter[str]) -> None:
+    async def _count_links(
+        self, names: list[str], before: int, changes: Counter[str], known: Mapping[str, Linked] = {}
+    ) -> None:
         """A pack whose op record an earlier release lost is in no ledger. It is counted when met, and stays."""
         waiting, met = list(names), set(names)
         while batch := waiting[-_PACKS_AT_ONCE:]:
             del waiting[-_PACKS_AT_ONCE:]
-            found = await self._read(batch)
+            found = {name: known[name] for name in batch if name in known}
+            found |= await self._read([name for name in batch if name not in found])
             self.counts.update({_UNREAD + name: 1 for name in batch if name not in found})
             packs = [name for linked in found.values() for name in linked.packs]
             segments = await self._segment_links(found.values())
@@ -202,24 +195,23 @@ class Tally:
             if min(old, new) < 0:
                 self.counts.update({_LOOSE + node: int(new < 0)})
 
-    async def _read(self, names: Sequence[str]) -> dict[str, _Linked]:
+    async def _read(self, names: Sequence[str]) -> dict[str, Linked]:
         """It leaves out those that are lost."""
-        return {name: _Linked.by(name, commits) for name, commits in (await self._tracer.read(names)).items()}
+        return {name: Linked.by(name, commits) for name, commits in (await self._tracer.read(names)).items()}
 
-    async def _segment_links(self, packs: Iterable[_Linked]) -> list[str]:
-        numbers = [number for linked in packs for number in linked.segments]
-        parts = {number: it.parts async for number, it in logparts.chosen(self._engine, numbers) if it}
-        return [_segment(each) for number in numbers for each in (number, *parts.get(number, ()))]
+    async def _segment_links(self, packs: Collection[Linked]) -> list[str]:
+        await links.add_parts(self._engine, packs)
+        return [_segment(number) for linked in packs for number in (*linked.segments, *(linked.parts or ()))]
 
-    async def _hold(self, wave: list[_Linked], held: set[str]) -> None:
+    async def _hold(self, wave: list[Linked], held: set[str]) -> None:
         """Add what these link to, and go on through the packs that are too new to be counted."""
-        (counted,), met = await self.counts.get([_NEXT_EPOCH]), list[_Linked]()
+        (counted,), met = await self.counts.get([_NEXT_EPOCH]), list[Linked]()
         while wave:
             met += wave
             packs = {name for linked in wave for name in linked.packs if _PACK + name not in held}
             held.update(_PACK + name for name in packs)
             found = await self._read(new := sorted(name for name in packs if epoch_of(name) >= counted))
-            wave = [found.get(name) or _Linked.by(name, await self._tracer.trace(name)) for name in new]
+            wave = [found.get(name) or Linked.by(name, await self._tracer.trace(name)) for name in new]
         held.update(await self._segment_links(met))
 
     async def _unheld_packs(
@@ -230,7 +222,7 @@ class Tally:
             free := await self._without_links(set(suspects) - held, garbage)
         ):
             names = sorted(await choice([node[1:] for node in free], False))
-            self._unheld |= {name: _Linked.by(name, ()) for name in unread.intersection(names)}
+            self._unheld |= {name: Linked.by(name, ()) for name in unread.intersection(names)}
             self._unheld |= await self._read([name for name in names if name not in self._unheld])
             if lost := [name for name in names if name not in self._unheld]:
                 raise Miscounted(f"the pack {lost[0]} was lost after its links were counted")
@@ -273,13 +265,6 @@ class Tally:
         garbage.twins = [number for number, it in found.items() if it.object in shared]
         staying = shared | (parts - garbage.parts)
         garbage.segments = {number: it.object for number, it in found.items() if it.object not in staying}
-
-
-async def gone(engine: Engine, names: Iterable[str]) -> set[str]:
-    """Those of these packs and parts that have been collected."""
-    ordered = sorted(names)
-    notes = await engine.read_settled([records.GONE + name for name in ordered])
-    return {name for name, note in zip(ordered, notes, strict=True) if note is not None}
 
 
 def _segment(number: int) -> str:

@@ -3,8 +3,10 @@
 import random
 
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, untidy
-from hedgerow.collect.ledger import Ledger, Names
-from hedgerow.collect.tally import Tally, gone
+from hedgerow.collect.ledger import Ledger
+from hedgerow.collect.links import gone
+from hedgerow.collect.names import Names
+from hedgerow.collect.tally import Tally
 from hedgerow.engine.core import Engine
 from hedgerow.format.records import decode
 from hedgerow.storage.copies import misses

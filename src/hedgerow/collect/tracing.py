@@ -33,6 +33,7 @@ class Tracer:
         self._engine = engine
         self._plain = plain
         """The same without retries."""
+        self.objects = plain.objects
         self._epoch: _Epoch | None = None
 
     def forget(self) -> None:
@@ -41,7 +42,7 @@ class Tracer:
 
     async def read(self, names: Sequence[str]) -> dict[str, Sequence[mark.Links]]:
         """It leaves out those that are lost."""
-        found = await mark.read_quickly(self._plain.objects, names)
+        found = await mark.read_quickly(self.objects, names)
         others = [name for name in names if name not in found]
         read = zip(others, await map_limited(self._read, others), strict=True)
         return {**found, **{name: commits for name, commits in read if commits is not None}}

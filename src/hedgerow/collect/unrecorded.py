@@ -22,7 +22,7 @@ class Unrecorded:
         self._engine = engine
 
     async def look_for(self, op_ids: Mapping[Pointer, str]) -> None:
-        self.op_ids.update({it: op_ids[it] for it in await self._misrecorded(op_ids)})
+        self.op_ids.update({it: op_ids[it] for it in await misrecorded(self._engine, op_ids)})
 
     async def confirmed(self) -> dict[Pointer, bytes | None]:
         """They are looked for again, since the index may have been wrong."""
@@ -30,7 +30,7 @@ class Unrecorded:
             for _, entry in page:
                 for given_up in decode(entry.value, type=list[Pointer]):
                     self.op_ids.pop(given_up, None)
-        return await self._misrecorded(self.op_ids)
+        return await misrecorded(self._engine, self.op_ids)
 
     async def give_up(self) -> list[str]:
         commits = sorted(await self.confirmed())
@@ -40,16 +40,15 @@ class Unrecorded:
             )
         return sorted(self.op_ids[it] for it in commits)
 
-    async def _misrecorded(self, op_ids: Mapping[Pointer, str]) -> dict[Pointer, bytes | None]:
-        """The commits that their op ids' records do not name, with those records."""
-        commits, wrong = sorted(op_ids, key=op_ids.__getitem__), dict[Pointer, bytes | None]()
 
-        async def look(start: int) -> None:
-            batch = commits[start : start + BULK_KEYS]
-            found = await self._engine.read_settled([records.OP + op_ids[it] for it in batch])
-            wrong.update(
-                {it: record for it, record in zip(batch, found, strict=True) if commit_in(record) != it}
-            )
+async def misrecorded(engine: Engine, op_ids: Mapping[Pointer, str]) -> dict[Pointer, bytes | None]:
+    """The commits that their op ids' records do not name, with those records."""
+    commits, wrong = sorted(op_ids, key=op_ids.__getitem__), dict[Pointer, bytes | None]()
 
-        await map_limited(look, range(0, len(commits), BULK_KEYS), 2)
-        return wrong
+    async def look(start: int) -> None:
+        batch = commits[start : start + BULK_KEYS]
+        found = await engine.read_settled([records.OP + op_ids[it] for it in batch])
+        wrong.update({it: record for it, record in zip(batch, found, strict=True) if commit_in(record) != it})
+
+    await map_limited(look, range(0, len(commits), BULK_KEYS), 2)
+    return wrong

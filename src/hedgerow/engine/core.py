@@ -13,8 +13,10 @@ import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.coordination.answers import Answers, MemoryBoard
+from hedgerow.engine.coordination.delegation import Delegates
 from hedgerow.engine.coordination.joining import Running
 from hedgerow.engine.data.bundles import Bundles
+from hedgerow.engine.data.compacted import Compacted
 from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.memo import Facts, Serials
 from hedgerow.engine.data.recall import Recall
@@ -133,6 +135,8 @@ class Engine:
     """`OnDisk.lives`, if the refs have it."""
     verify_refs: Callable[[], Awaitable[None]] = _nothing
     """`Verifiable.verify`. Whatever takes an absent key for garbage, or vouches for the store, calls it first."""
+    delegates: Delegates | None = None
+    """Other processes that can share long work."""
     is_scratch: ClassVar[bool] = False
     """Whether nothing that it does reaches the store. See `scratch`."""
 
@@ -152,7 +156,7 @@ class Engine:
         refs = BoundRefs(refs, identity.record)
         log = Log(refs, objects, cache_bytes // 8, upstream)
         commits = Commits(Packs(refs, objects), cache_bytes // 8)
-        segments = Segments(log, objects, cache_bytes * 5 // 8)
+        segments = Segments(log, objects, cache_bytes * 9 // 16, Compacted(refs, objects, cache_bytes // 16))
         return cls(
             identity.store,
             refs,

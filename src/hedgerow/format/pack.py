@@ -4,7 +4,7 @@ A pointer is a pack's name and then a position in hex. A commit's id is the poin
 its own name, so as stored, a pointer within the pack is the position alone.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from functools import lru_cache
 from typing import Any, NamedTuple, TypeAlias, TypeVar
@@ -169,6 +169,20 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     """None in earlier formats, and in the first commit of an empty branch."""
 
 
+class Outline(NamedTuple):
+    """What upkeep needs of a commit."""
+
+    parents: Sequence[Pointer]
+    packs: Sequence[str]
+    segments: Sequence[int]
+    seals: Sequence[bytes]
+    op_id: str
+
+    @classmethod
+    def of(cls, commits: Iterable[StoredCommit]) -> list["Outline"]:
+        return [cls(it.parents, it.packs, it.segments, it.seals, it.op_id) for it in commits]
+
+
 class _Lazy(Sequence[T]):
     """Items that are decoded when first used. Most readers of a trunk's pack want one commit of many."""
 
@@ -209,6 +223,19 @@ _HEAD = msgspec.msgpack.Decoder(_Head)
 _SIZE: msgspec.msgpack.Decoder[int | list[msgspec.Raw]] = msgspec.msgpack.Decoder(int | list[msgspec.Raw])
 _STORED = msgspec.msgpack.Decoder(_Stored)
 _COMMIT = msgspec.msgpack.Decoder(StoredCommit)
+_OUTLINED: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
+    msgspec.defstruct(
+        "_Outlined",
+        [
+            (it.name, it.type if it.name in Outline._fields else msgspec.Raw, ())
+            for it in msgspec.structs.fields(StoredCommit)[
+                : StoredCommit.__struct_fields__.index("packs") + 1
+            ]
+        ],
+        array_like=True,
+        gc=False,
+    )
+)
 _NODE: msgspec.msgpack.Decoder[Node] = msgspec.msgpack.Decoder(Node)
 
 
@@ -235,13 +262,32 @@ def of_one(commit: StoredCommit, data: bytes) -> Pack | None:
     return None if is_compressed else Pack((commit,), (), len(data), VERSION)
 
 
-def decode(name: str, data: Bytes) -> Pack:
-    """Decode a pack, making its pointers whole. Raises `msgspec.DecodeError` for any other kind of object."""
+def _open(data: Bytes) -> tuple[_Stored, int]:
+    """With its size, uncompressed."""
     head = _HEAD.decode(data)
     check_version(head.version)
     if isinstance(size := _SIZE.decode(head.size_or_commits), int):
         data = pa.decompress(msgspec.msgpack.decode(head.rest, type=bytes), size, "zstd", asbytes=True)
-    stored = _STORED.decode(data)
+    return _STORED.decode(data), len(data)
+
+
+def outlines(name: str, data: Bytes) -> list[Outline]:
+    """The commits of `decode`, at a fifth of its cost."""
+    return [
+        Outline(
+            [each if len(each) > NAME_LENGTH else name + each for each in it.parents],
+            it.packs,
+            it.segments,
+            it.seals,
+            it.op_id,
+        )
+        for it in map(_OUTLINED.decode, _open(data)[0].commits)
+    ]
+
+
+def decode(name: str, data: Bytes) -> Pack:
+    """Decode a pack, making its pointers whole. Raises `msgspec.DecodeError` for any other kind of object."""
+    stored, size_bytes = _open(data)
 
     def whole(pointer: Pointer) -> Pointer:
         return pointer if len(pointer) > NAME_LENGTH else name + pointer
@@ -285,5 +331,5 @@ def decode(name: str, data: Bytes) -> Pack:
         return node
 
     return Pack(
-        _Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node), len(data), stored.version
+        _Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node), size_bytes, stored.version
     )

@@ -39,6 +39,10 @@ class Copies(msgspec.Struct):
         return self.state == "covered"
 
     @property
+    def is_perfect(self) -> bool:
+        return self.state == "covered" and not (self.damaged or self.missing or self.unreachable)
+
+    @property
     def is_readable(self) -> bool:
         return self.state in ("covered", "readable")
 
@@ -56,6 +60,12 @@ class Copies(msgspec.Struct):
 @runtime_checkable
 class Replicated(Protocol):
     async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]: ...
+
+
+@runtime_checkable
+class Auditing(Protocol):
+    async def verify_epoch(self, epoch: int) -> dict[str, Copies]:
+        """`verify_copies` for most of its objects, at far less cost. It leaves out any that may be damaged."""
 
 
 @runtime_checkable

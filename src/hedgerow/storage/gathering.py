@@ -12,6 +12,8 @@ from hedgerow.util.tasks import map_eagerly, spawn
 Wanted: TypeAlias = tuple[str, Span | None]
 
 READS_AT_ONCE = 32
+SMALL_BYTES = 16 << 10
+_MANY_SMALL = 32
 
 
 class Get(Protocol):
@@ -24,6 +26,16 @@ class Gathering(ABC):
 
     @abstractmethod
     async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]: ...
+
+    async def get_small(self, names: Sequence[str]) -> dict[str, bytes]:
+        return {}
+
+
+async def get_small(objects: Objects, names: Sequence[str]) -> dict[str, bytes]:
+    """Some of those with up to `SMALL_BYTES`, at a fraction of the cost of `get_many`. It never fails."""
+    return (
+        await objects.get_small(names) if isinstance(objects, Gathering) and len(names) >= _MANY_SMALL else {}
+    )
 
 
 async def get_many(objects: Objects, wanted: Sequence[Wanted]) -> list[Bytes]:

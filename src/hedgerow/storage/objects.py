@@ -22,7 +22,11 @@ NAME = re.compile(rf"[0-9a-f]{{{NAME_LENGTH}}}")
 
 
 def object_name(epoch: int, data: Bytes) -> str:
-    return epoch_prefix(epoch) + blake3(data).hexdigest(20)
+    return epoch_prefix(epoch) + digest_of(data).hex()
+
+
+def digest_of(data: Bytes) -> bytes:
+    return blake3(data).digest(20)
 
 
 def epoch_prefix(epoch: int) -> str:

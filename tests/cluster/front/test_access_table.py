@@ -14,6 +14,8 @@ from hedgerow import Unauthorized
 from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
 from hedgerow.client.uploads import as_part
+from hedgerow.collect import inspection
+from hedgerow.collect.links import ReadLinks
 from hedgerow.enrich import protocol
 from hedgerow.filters import parse
 from hedgerow.format.links import Link
@@ -260,6 +262,8 @@ OF_THE_STORE = [
     links.NamePlace("lab", "no place", 0),
     messages.Collect(-1),
     messages.AcceptRefs(),
+    ReadLinks("", []),
+    inspection.InspectPacks("", [], False, []),
     tokens.CreateToken("", 0, b"", "read"),
     tokens.RevokeToken("nobody", 0),
     tokens.GetTokenRevision("nobody"),

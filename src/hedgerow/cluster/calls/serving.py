@@ -28,7 +28,19 @@ Prompt: TypeAlias = Callable[[bytes, Reply], None]
 ECHO = "echo"
 """A method that every listener has."""
 QUESTIONS: dict[Role, set[str]] = {
-    "blobs": {"read", "fetch", "skim", "report", "epochs", "names", "feed", "list", "make"},
+    "blobs": {
+        "read",
+        "fetch",
+        "skim",
+        "report",
+        "audit",
+        "read_small",
+        "epochs",
+        "names",
+        "feed",
+        "list",
+        "make",
+    },
     "index": {"ask", "crowd", "pass_on", "work_out"},
 }
 """The methods that exist only for their answers. They are stopped once nobody waits. All others run to their end."""

@@ -44,7 +44,7 @@ class Deputy:
     def __init__(
         self, cluster: Cluster, me: Node, leader: Callable[[], Node | None], nodes: Callable[[], list[Node]]
     ) -> None:
-        self._cluster = cluster
+        self._send = partial(send_to_front, cluster)
         self._me = me
         self._leader = leader
         self._nodes = nodes
@@ -90,18 +90,19 @@ class Deputy:
                     break
         raise Unavailable("no other node could serve the request")
 
-    def _send(
-        self, node: Node, query: str, token: str, request: Request[Any], data: Data | None
-    ) -> tuple[Any, pa.Table | None]:
-        from hedgerow.client.http.connection import Connection  # Few fronts ever need the client.
 
-        tls = Secrets(self._cluster.secrets).client_context() if self._cluster.tls else None
-        address, path = (node.host, node.ports["front"]), f"{wire.PATH}{type(request).__name__}?{query}"
-        try:
-            with closing(Connection(address, tls, wire.LONGEST_SILENCE_SECONDS)) as connection:
-                status, answer = connection.post(path, token, wire.encode_request(request, data), math.inf)
-        except OSError as error:
-            raise Unavailable(f"{node.name}: {error}") from error
-        if status != HTTPStatus.OK:
-            raise wire.decode(answer, Failure)[0].exception()
-        return wire.decode(answer, request.answer)
+def send_to_front(
+    cluster: Cluster, node: Node, query: str, token: str, request: Request[Any], data: Data | None
+) -> tuple[Any, pa.Table | None]:
+    from hedgerow.client.http.connection import Connection  # Few fronts ever need the client.
+
+    tls = Secrets(cluster.secrets).client_context() if cluster.tls else None
+    address, path = (node.host, node.ports["front"]), f"{wire.PATH}{type(request).__name__}?{query}"
+    try:
+        with closing(Connection(address, tls, wire.LONGEST_SILENCE_SECONDS)) as connection:
+            status, answer = connection.post(path, token, wire.encode_request(request, data), math.inf)
+    except OSError as error:
+        raise Unavailable(f"{node.name}: {error}") from error
+    if status != HTTPStatus.OK:
+        raise wire.decode(answer, Failure)[0].exception()
+    return wire.decode(answer, request.answer)

@@ -24,6 +24,7 @@ from hedgerow.storage.coding.keys import KEY
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.copies import Verdict
 from hedgerow.storage.mounts import disk_usage
+from hedgerow.storage.object_logs.held import Audited
 from hedgerow.storage.objects import NAME, Bytes
 from hedgerow.storage.reserve import using_reserve
 from hedgerow.util.tasks import offload
@@ -66,6 +67,10 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         await remove(deletion.names)
         return newest_layout()
 
+    async def audit(request: messages.Audit) -> Audited:
+        cursor = request.cursors.get(live.me.id)
+        return await disk.objects.audit(request.epoch, cursor) if cursor else Audited(b"", b"", None)
+
     def judge_losses(verdicts: dict[str, Verdict]) -> None:
         for name, verdict in verdicts.items():
             if NAME.fullmatch(name):
@@ -99,6 +104,8 @@ def blob_handlers(peers: Peers) -> dict[str, Handler]:
         **messages.DELETE_MARKS.served_by(partial(delete, disk.objects.delete_marks)),
         **messages.REPORT.served_by(partial(holder.report, verifies=True)),
         **messages.SKIM.served_by(partial(holder.report, verifies=False)),
+        **messages.READ_SMALL.served_by(disk.objects.read_small),
+        **messages.AUDIT.served_by(audit),
         **messages.LOSSES.served_by(lambda _: asyncio.to_thread(disk.losses.names)),
         **messages.JUDGE_LOSSES.served_by(lambda verdicts: asyncio.to_thread(judge_losses, verdicts)),
         **repair_handlers(disk, peers),

@@ -1,7 +1,8 @@
 """Asks every machine what it has of some objects. Only this says that one is absent or lost."""
 
 import asyncio
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from hedgerow.cluster.replicas.messages import Found, Reports
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.errors import Unavailable
-from hedgerow.storage.copies import State
+from hedgerow.storage.copies import Copies, State
 from hedgerow.storage.objects import epoch_of
 
 _MOST_ROUNDS = 8
@@ -101,3 +102,21 @@ class Inquiry:
             with suppress(Unavailable):
                 await self._live.at_least(max(versions, default=0))
         return findings, versions <= {placement.map.version}
+
+
+def copies_of(placement: Placement, slot: int, finding: Finding) -> Copies:
+    def named(ids: Iterable[str]) -> list[str]:
+        return sorted(placement.by_id[id].name for id in ids if id in placement.by_id)
+
+    found = finding.found
+    ks = Counter(held.k for it in found.values() for held in (*it.sound, *it.damaged))
+    owners = placement.layout.owners(slot, max(ks, key=lambda k: ks[k] - k, default=1))
+    return Copies(
+        finding.state,
+        intact=named(id for id in found if found[id].sound),
+        damaged=named(id for id in found if found[id].damaged),
+        missing=named(id for id in owners if id in found and not (found[id].sound or found[id].damaged)),
+        unreachable=named(
+            id for id in (owners if finding.is_readable else placement.by_id) if id not in found
+        ),
+    )

@@ -18,6 +18,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.coding.keys import Given, Held, Read
 from hedgerow.storage.cold import is_cold
 from hedgerow.storage.copies import Verdict
+from hedgerow.storage.object_logs.held import AuditCursor, Audited
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
 from hedgerow.storage.securing import is_again
@@ -147,6 +148,12 @@ class Listed(msgspec.Struct, Generic[N], forbid_unknown_fields=True):
     """That of the newest layout that it knew of afterwards."""
 
 
+class Audit(NamedTuple):
+    epoch: int
+    cursors: dict[str, AuditCursor]
+    """By id, for the machines that have more to verify."""
+
+
 class Deletion(NamedTuple):
     voters_term: int
     """Of the map of the refs that decided it. Past voters may have started a stale store, whose garbage is not ours."""
@@ -237,5 +244,7 @@ DELETE_MARKS = Method[Deletion, int]("blobs", "delete_marks")
 REPORT = Method[list[str], Reports]("blobs", "report")
 SKIM = Method[list[str], Reports]("blobs", "skim")
 """`REPORT` that reads and syncs nothing, and so calls whatever is there sound."""
+READ_SMALL = Method[list[str], dict[str, bytes]]("blobs", "read_small")
+AUDIT = Method[Audit, Audited]("blobs", "audit")
 LOSSES = Method[None, list[str]]("blobs", "losses")
 JUDGE_LOSSES = Method[dict[str, Verdict], None]("blobs", "judge_losses")

@@ -1,8 +1,7 @@
 """`Objects` on the cluster's own disks."""
 
 import asyncio
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
@@ -10,8 +9,9 @@ from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.auditing import Auditor
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
+from hedgerow.cluster.replicas.inquiry import Inquiry, copies_of
 from hedgerow.cluster.replicas.messages import (
     DELETE,
     DELETE_MARKS,
@@ -30,6 +30,7 @@ from hedgerow.cluster.replicas.messages import (
 )
 from hedgerow.cluster.replicas.placement import Placement, slot_of
 from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.replicas.small_reads import SmallReader
 from hedgerow.cluster.replicas.stragglers import Stragglers, suspects
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -83,10 +84,12 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         self._peers = peers
         self._stragglers = Stragglers(peers)
         self._inquiry = Inquiry(peers.live, self._stragglers)
+        self._auditor = Auditor(self._placement, self._stragglers)
         self._misses = 0
         disk = Disk(me := peers.live.me)
         self._own = disk.objects if me.storage else None
         self._reader = Reader(disk, peers)
+        self._small_reader = SmallReader(disk, peers)
         self._writer = Writer(disk, peers)
 
     async def put(self, name: str, data: Bytes) -> None:
@@ -97,6 +100,9 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]:
         return await self._reader.get_many(wanted)
+
+    async def get_small(self, names: Sequence[str]) -> dict[str, bytes]:
+        return await self._small_reader.get(names)
 
     def good_names(self, size_bytes: int) -> Callable[[bytes], bool] | None:
         return self._writer.load.good_names(size_bytes)
@@ -147,7 +153,9 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             )
             # Each call syncs a log and reads it from the disk again, so small objects go in larger batches.
             count = min(4 * count, _MOST_VERIFIED) if clock() - began < _VERIFY_SECONDS else VERIFY_BATCH
-            found.update((name, _copies(self._placement(), name, findings[name])) for name in batch)
+            found.update(
+                (name, copies_of(self._placement(), slot_of(name), findings[name])) for name in batch
+            )
 
         async def verify_rest(_: int) -> None:
             while left:
@@ -159,6 +167,9 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             )  # It shows which machines are away, so that the others need not wait for them.
             await map_limited(verify_rest, range(_VERIFIED_AT_ONCE * bool(left)))
         return {name: found[name] for name in names}
+
+    async def verify_epoch(self, epoch: int) -> dict[str, Copies]:
+        return await self._auditor.verify(epoch)
 
     async def remains(self, names: Sequence[str]) -> list[str]:
         unwell = [
@@ -237,22 +248,4 @@ def _union(placement: Placement, replies: Mapping[str, Listed[N]]) -> list[N]:
     }
     return (
         found if len(replies) == len(placement.nodes) or placement.meets_every_put(whole) else Partial(found)
-    )
-
-
-def _copies(placement: Placement, name: str, finding: Finding) -> Copies:
-    def named(ids: Iterable[str]) -> list[str]:
-        return sorted(placement.by_id[id].name for id in ids if id in placement.by_id)
-
-    found = finding.found
-    ks = Counter(held.k for it in found.values() for held in (*it.sound, *it.damaged))
-    owners = placement.layout.owners(slot_of(name), max(ks, key=lambda k: ks[k] - k, default=1))
-    return Copies(
-        finding.state,
-        intact=named(id for id in found if found[id].sound),
-        damaged=named(id for id in found if found[id].damaged),
-        missing=named(id for id in owners if id in found and not (found[id].sound or found[id].damaged)),
-        unreachable=named(
-            id for id in (owners if finding.is_readable else placement.by_id) if id not in found
-        ),
     )

@@ -19,6 +19,7 @@ from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.calls.traffic import count_apart
 from hedgerow.cluster.front.clock import Clock, clock_handlers
+from hedgerow.cluster.front.delegates import FrontDelegates
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
@@ -219,7 +220,9 @@ async def run_keeper(
     async def maintain(engine: Engine, rank: int) -> None:
         # Before an epoch passes, which would hide that the refs have gone back in time.
         await when_available(partial(stamp, engine.refs, engine.objects, engine.store))
-        await asyncio.gather(Collector(engine).run(rank), stamp_forever(len(live.nodes), engine, rank))
+        await asyncio.gather(
+            Collector(engine, name=me.id).run(rank), stamp_forever(len(live.nodes), engine, rank)
+        )
 
     def slack(producer: str) -> int:
         """A producer's first node bundles its values, and the second steps in if they pile up."""
@@ -267,10 +270,8 @@ async def open_engine(
         watcher.opened(identity)
         return ClusterIndex(peers, identity.store.name)
 
-    return await when_available(
-        partial(Engine.open, refs, objects, cache_bytes, index, committer, partial(log_entries, refs)),
-        refused,
-    )
+    opening = partial(Engine.open, refs, objects, cache_bytes, index, committer, partial(log_entries, refs))
+    return replace(await when_available(opening, refused), delegates=FrontDelegates(cluster, peers))
 
 
 _ROLES = {

@@ -1,23 +1,26 @@
 """Testing the index against the segments from which it was made."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.claims import read_together
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, claim_ids
-from hedgerow.format.records import ARCHIVE_PRODUCER
+from hedgerow.format.records import ARCHIVE_PRODUCER, PART_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
-from hedgerow.storage.objects import Lost
+from hedgerow.storage.gathering import SMALL_BYTES, get_small
+from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.util.tasks import map_limited
 
 SAMPLED_CLAIMS = 256
 """Of each segment, which is several for each slot. A run's checksums find damage; this finds the wrong segment."""
+_SEGMENTS_AT_ONCE = 1024
 _NUMBER_BITS = 32
 _CACHE_BYTES = 32 << 20
 
@@ -28,12 +31,19 @@ class Unanswered(Unavailable):
     """No copy of the index has answered."""
 
 
+def batches(segments: Mapping[int, Segment]) -> Iterator[dict[int, Segment]]:
+    """For `mend`, one at a time. An index may lack a part, which was lost when it came by."""
+    tested = sorted(number for number, it in segments.items() if it.producer != PART_PRODUCER)
+    for start in range(0, len(tested), _SEGMENTS_AT_ONCE):
+        yield {number: segments[number] for number in tested[start : start + _SEGMENTS_AT_ONCE]}
+
+
 async def mend(
-    engine: Engine, copies: Mapping[str, Index], segments: Mapping[int, Segment]
+    engine: Engine, copies: Mapping[str, Index], segments: Mapping[int, Segment], rebuilds: bool = True
 ) -> dict[str, int]:
     """Have each copy that misplaces a claim of these segments made again. Returns those, each with such a segment.
 
-    A copy that does not answer is passed over, as long as one does.
+    A copy that does not answer is passed over, as long as one does. Unless it `rebuilds`, it only finds them.
     """
 
     async def sample(number: int) -> tuple[Claims, I64]:
@@ -41,6 +51,8 @@ async def mend(
         step = slice(None, None, 1 + len(claims.keys) // SAMPLED_CLAIMS)
         return claims.take(step), claims.positions()[step] + (number << POSITION_BITS)
 
+    wholes = await _read_small(engine, segments)
+    segments = {number: it for number, it in segments.items() if number not in wholes}
     rows = {number for number, it in segments.items() if it.producer is None and not it.stores_claims}
     archive = [number for number, it in segments.items() if it.producer == ARCHIVE_PRODUCER]
     archived = await map_limited(sample, archive)
@@ -48,6 +60,7 @@ async def mend(
     samples += (
         [await _sample_rows(engine, {number: segments[number] for number in sorted(rows)})] if rows else []
     )
+    samples += read_together(engine.store, wholes)
     wrong, failures = {}, []
     for name, copy in copies.items():
         try:
@@ -56,15 +69,30 @@ async def mend(
             for index, some in tests:
                 number = await _misplaced(index, some)
                 if number and any((await engine.log.read(number, 1))[:1]):  # Or it was collected meanwhile.
-                    logger.warning("%s is wrong about segment %d; rebuilding it from the log", name, number)
                     wrong[name] = number
-                    await index.rebuild()
+                    if rebuilds:
+                        logger.warning(
+                            "%s is wrong about segment %d; rebuilding it from the log", name, number
+                        )
+                        await index.rebuild()
                     break
         except Unavailable as error:
             failures.append(error)
     if len(failures) == len(copies) and not wrong:
         raise failures[0] if isinstance(failures[0], Lost) else Unanswered(str(failures[0]))
     return wrong
+
+
+async def _read_small(engine: Engine, segments: Mapping[int, Segment]) -> dict[int, tuple[Segment, Bytes]]:
+    small = {
+        number: it
+        for number, it in segments.items()
+        if it.likely_bytes <= SMALL_BYTES
+        and (it.producer is None or not it.claims_ids or it.stores_claims)
+        and it.producer not in (ARCHIVE_PRODUCER, PART_PRODUCER)
+    }
+    found = await get_small(engine.objects, [it.object for it in small.values()])
+    return {number: (it, found[it.object]) for number, it in small.items() if it.object in found}
 
 
 async def _sample_rows(engine: Engine, segments: Mapping[int, Segment]) -> tuple[Claims, I64]:

@@ -1,5 +1,6 @@
 """Finding out what a stored segment claims. Format 2 stores only what they can be worked out from."""
 
+from collections.abc import Mapping
 from contextlib import suppress
 from itertools import pairwise
 
@@ -7,8 +8,9 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.engine.data.rowset import ranges
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import SLOTS, Claims, claim_ids, decode_words, pack_claims
+from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, claim_ids, decode_words, pack_claims
 from hedgerow.format.records import Store
 from hedgerow.format.segment import Header, Segment, claimed_column, pages_span, unpack_claims
 from hedgerow.storage.gathering import Get
@@ -44,6 +46,40 @@ async def read(get: Get, store: Store, segment: Segment) -> Claims:
         return claim_ids(store.secret if is_rows else store.archive_secret, ids)
 
     return await offload(column.data_bytes, hash_ids)
+
+
+def read_together(store: Store, wholes: Mapping[int, tuple[Segment, Bytes]]) -> list[tuple[Claims, I64]]:
+    """Those of many objects, by their numbers, with their addresses. None may be a part, or of the archive."""
+    pages, rows, words = list[values.Page](), dict[int, int](), dict[int, Claims]()
+    found = []
+    for number, (segment, data) in sorted(wholes.items()):
+        base, stored = number << POSITION_BITS, data[segment.claims_offset : segment.header_offset]
+        if segment.stores_claims:
+            found.append((claims := unpack_claims(segment, stored), claims.positions() + base))
+        elif segment.producer:
+            words[number] = decode_words(segment.producer, stored)
+        else:
+            header = Header.decode(data[segment.header_offset :][: segment.header_length])
+            rows[number], starts, offsets = (
+                segment.size,
+                header.columns["id"].starts,
+                header.columns["id"].offsets,
+            )
+            for at in range(len(starts) - 1):
+                pages.append((base + starts[at], base + starts[at + 1], data[offsets[at] : offsets[at + 1]]))
+    if rows:
+        bases, sizes = np.array(list(rows)) << POSITION_BITS, np.array(list(rows.values()))
+        ids = values.assemble(pa.string(), pages, (sizes.cumsum() - sizes, bases, sizes), int(sizes.sum()))
+        found.append((claim_ids(store.secret, ids), ranges(bases, sizes)))
+    if words:
+        joined, counts = (
+            Claims.of_all(list(words.values())),
+            np.array([len(it.keys) for it in words.values()]),
+        )
+        positions = joined.positions()
+        bases = (np.array(list(words)) << POSITION_BITS) - positions[counts.cumsum() - counts]
+        found.append((joined, positions + bases.repeat(counts)))
+    return found
 
 
 async def _in_one_read(get: Get, segment: Segment) -> Get:

@@ -4,7 +4,7 @@ A block's record lists the pages of its object. Blocks that formats 1 and 2 move
 """
 
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import msgspec
 from xxhash import xxh32_intdigest
@@ -14,7 +14,7 @@ from hedgerow.format import shelves
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.gathering import get_many
-from hedgerow.storage.objects import Objects, Span
+from hedgerow.storage.objects import Bytes, Objects, Span
 from hedgerow.storage.refs import BULK_KEYS, Refs
 from hedgerow.util.tasks import Cache
 
@@ -36,6 +36,14 @@ def encode_block(entries: Sequence[Segment | None]) -> tuple[bytes, bytes]:
         listed.append(_LISTED.pack(len(data), xxh32_intdigest(page)))
         data += page
     return bytes(data), b"".join(listed) + struct.pack("<I", len(data))
+
+
+def decode_block(data: Bytes, first: int, only: Container[int] | None = None) -> list[Segment | None]:
+    if only is None:
+        return decode(data, type=list[Segment | None])
+    return [
+        _ENTRY.decode(it) if number in only else None for number, it in enumerate(_RAW.decode(data), first)
+    ]
 
 
 async def find_blocks(refs: Refs, objects: Objects, lasts: Sequence[int]) -> dict[int, LogPart]:

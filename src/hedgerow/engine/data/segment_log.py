@@ -1,14 +1,21 @@
 """The log, which numbers the segments. Its order decides which of two rivals must notice the other."""
 
 from bisect import bisect
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from functools import cached_property
 from typing import TypeAlias
 
 import msgspec
 
 from hedgerow.engine.data import claims
-from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages, bytes_of, find_blocks
+from hedgerow.engine.data.log_pages import (
+    ENTRY_BYTES,
+    PAGE_ENTRIES,
+    LogPages,
+    bytes_of,
+    decode_block,
+    find_blocks,
+)
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims, decode_words
@@ -63,10 +70,12 @@ class Log:
         """Keep an entry that this process has appended, since the merge that follows will ask for it."""
         self._own.put(number, segment, 1)
 
-    async def read(self, first: int, count: int = BLOCK) -> list[Segment | None]:
+    async def read(
+        self, first: int, count: int = BLOCK, only: Container[int] | None = None
+    ) -> list[Segment | None]:
         """The current entries from number `first`: about `count`, or those before an object that cannot be read.
 
-        There is at least one, unless the log ends before it.
+        There is at least one, unless the log ends before it. Those that are not among `only` may be None.
         """
         # No part is longer than a block.
         scanned = await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count)
@@ -87,7 +96,7 @@ class Log:
             if not isinstance(part.entries, str):
                 entries += part.entries[skip:]
             elif data := next(moved, None):
-                entries += decode(data, type=list[Segment | None])[skip:]
+                entries += decode_block(data, part.first, only)[skip:]
             else:
                 break
         return entries

@@ -10,12 +10,23 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
-from hedgerow.collect import check, deletion, epochs, full, keys, lost_bundles, mark, sparing
+from hedgerow.collect import (
+    check,
+    deletion,
+    epochs,
+    full,
+    inspection,
+    keys,
+    links,
+    lost_bundles,
+    mark,
+    sparing,
+)
 from hedgerow.engine import identity
 from hedgerow.engine.cells.index_check import Unanswered
 from hedgerow.engine.coordination.long_jobs import Dropped, LongJob
 from hedgerow.engine.core import Engine
-from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.errors import InvalidInput, Unavailable, WrongStore
 from hedgerow.format import records
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
@@ -82,6 +93,23 @@ async def _refuse_once_if_broken(engine: Engine, call_id: str) -> None:
             "Nothing was deleted: put newer refs back, or restore a backup. "
             "To give up the newer refs for good, and read what little may be left, repeat this command"
         )
+
+
+@handler
+async def inspect_packs(engine: Engine, request: inspection.InspectPacks) -> dict[str, inspection.SoundPack]:
+    _require_store(engine, request.store)
+    return await inspection.inspect(engine, request)
+
+
+@handler
+async def read_links(engine: Engine, request: links.ReadLinks) -> dict[str, links.Linked | None]:
+    _require_store(engine, request.store)
+    return await links.read(engine, engine.objects, request)
+
+
+def _require_store(engine: Engine, name: str) -> None:
+    if name != engine.store.name:
+        raise InvalidInput(f"this is not the store {name!r:.100}")
 
 
 @handler

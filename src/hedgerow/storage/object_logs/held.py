@@ -1,24 +1,38 @@
 """What a holder's callers ask of its objects: ranges of bodies, and which copies and fragments are sound."""
 
 import time
+from collections import deque
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain, groupby
 from typing import NamedTuple
 
+import numpy as np
+
+from hedgerow.storage import cached_pages
 from hedgerow.storage.cached_pages import read_past
 from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment, is_sound
 from hedgerow.storage.coding.keys import WHOLE, Given, Read, held_of, name_of
-from hedgerow.storage.folder import read_cached
+from hedgerow.storage.folder import FolderObjects, read_cached
+from hedgerow.storage.gathering import SMALL_BYTES
 from hedgerow.storage.object_logs.listing import Listing
 from hedgerow.storage.object_logs.objects import BYTES_A_READ, LoggedObjects
 from hedgerow.storage.object_logs.records import DIGEST_BYTES, Record
-from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of, hash_of
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, epoch_of, hash_of, prefix_of
+from hedgerow.util.tasks import map_limited
 
 _INLINE_READS = 64
 _STEP_SECONDS = 1
 """Many slow reads in one step would look like a disk that hangs."""
+_AUDITED_RECORDS = 1 << 16
+_EXTENT_BYTES = 8 << 20
+_AUDITS_AT_ONCE = 4
+"""Threads. The disk reads for some while others hash."""
+
+SOUND = np.dtype([("hash", f"S{DIGEST_BYTES}"), ("held", ">u2")])
+"""An object's hash, and the k and number of a copy or fragment."""
+_WHOLE, _SOUND_BYTES = bytes(WHOLE), SOUND.itemsize
 
 
 class Looked(NamedTuple):
@@ -29,6 +43,21 @@ class Looked(NamedTuple):
     """The epochs in which a part of the log cannot be read, and may hold anything."""
 
 
+class AuditCursor(NamedTuple):
+    """An audit goes through an epoch's log, and then through its files."""
+
+    offset: int = 0
+    last_file: str = ""
+
+
+class Audited(NamedTuple):
+    sound: bytes
+    """An array of `SOUND`. They are durable too."""
+    doubtful: bytes
+    """The hashes of the objects of which something is not sound, or has just gone."""
+    rest: AuditCursor | None
+
+
 class HeldObjects(LoggedObjects):
     async def give(self, reads: Sequence[Read]) -> list[Given | None]:
         """For the first few, as far as `BYTES_A_READ`. The caller checks the bytes."""
@@ -37,6 +66,25 @@ class HeldObjects(LoggedObjects):
             with suppress(OSError):
                 return self._give(reads, given, waits=False)
         return await self._in_thread("read", partial(self._give, reads[len(given) :], given, waits=True))
+
+    async def read_small(self, names: Sequence[str]) -> dict[str, bytes]:
+        """The whole copies of up to `SMALL_BYTES` that lie in logs. The caller checks the bytes."""
+        found: dict[str, bytes] = {}
+
+        def read(wanted: dict[bytes, str], listing: Listing) -> None:
+            small = (
+                it for it in listing.find_all(wanted) if it.length <= SMALL_BYTES and it.digest in wanted
+            )
+            found.update(
+                (wanted[it.digest], bytes(data)) for it, data in listing.log.read_objects(small) if data
+            )
+
+        def work() -> None:
+            for prefix, group in groupby(sorted(names), prefix_of):
+                self._with_log(epoch_of(prefix), partial(read, {hash_of(name): name for name in group}))
+
+        await self._in_thread("read", work)
+        return found
 
     async def look(self, names: Collection[str], *, verifies: bool) -> Looked:
         """If it `verifies`, whatever is not damaged is sound, and durable."""
@@ -59,6 +107,57 @@ class HeldObjects(LoggedObjects):
             if await self._in_thread("read", partial(work, epoch)):
                 await self.sync(epoch)
         return looked
+
+    async def audit(self, epoch: int, cursor: AuditCursor) -> Audited:
+        """Verify on the disk what comes next, for about a step's time."""
+
+        def list_next() -> tuple[list[list[Record] | str], bool]:
+            records = self._with_log(epoch, lambda it: it.in_order(cursor.offset, _AUDITED_RECORDS)) or []
+            extents = [list(each) for _, each in groupby(records, lambda it: it.offset // _EXTENT_BYTES)]
+            if len(records) == _AUDITED_RECORDS:
+                return [*extents], False
+            files = FolderObjects.list_names(self, epoch)
+            return [*extents, *sorted(key for key in files if key > cursor.last_file)], True
+
+        async def verify_next(_: int) -> None:
+            nonlocal cursor
+            while pieces and (not found or time.monotonic() < until):
+                if isinstance(piece := pieces.popleft(), str):
+                    cursor, work = cursor._replace(last_file=piece), partial(self._audit_file, piece)
+                else:
+                    cursor = cursor._replace(offset=piece[-1].offset + 1)
+                    work = partial(self._audit_records, epoch, piece)
+                found.append(await self._in_thread("read", work))
+
+        listed, is_all = await self._in_thread("read", list_next)
+        pieces, until = deque(listed), time.monotonic() + _STEP_SECONDS
+        found: list[tuple[list[bytes], list[bytes]]] = []
+        # For small records, threads would only contend for the interpreter.
+        is_small = any(isinstance(it, list) and len(it) > _EXTENT_BYTES // SMALL_BYTES for it in listed)
+        await map_limited(verify_next, range(1 if is_small else _AUDITS_AT_ONCE))
+        sound = b"".join([(it + _WHOLE)[:_SOUND_BYTES] for intact, _ in found for it in intact])
+        if sound:
+            await self.sync(epoch)
+        doubtful = b"".join(it[:DIGEST_BYTES] for _, others in found for it in others)
+        return Audited(sound, doubtful, None if is_all and not pieces else cursor)
+
+    def _audit_records(self, epoch: int, records: list[Record]) -> tuple[list[bytes], list[bytes]]:
+        """The digests of those that are intact, and of the others."""
+
+        def intact(listing: Listing) -> list[Record]:
+            listing.log.settle([Record(b"", records[0].offset, records[-1].end - records[0].offset)])
+            return list(listing.log.intact(records))
+
+        found = self._with_log(epoch, intact) or []
+        others = set(records).difference(found) if len(found) < len(records) else ()
+        return [it.digest for it in found], [it.digest for it in others]
+
+    def _audit_file(self, key: str) -> tuple[list[bytes], list[bytes]]:
+        with suppress(OSError, Lost), open(self.file(key), "rb") as file:
+            cached_pages.forget(file.fileno())
+            self._get(key, None)
+            return [hash_of(key)], []
+        return [], [hash_of(key)]
 
     async def size_on_disk(self, key: str) -> int | None:
         """None unless the disk itself has it intact. Unlike `look`, it leaves the page cache as it is."""

@@ -157,6 +157,12 @@ class Listing:
         kept["k"], kept["number"] = np.maximum(held & 255, 1), held >> 8
         return kept
 
+    def in_order(self, offset: int, most: int) -> list[Record]:
+        """The first records that start at this offset or later."""
+        entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
+        later = entries[entries["offset"] & _OFFSET_MASK >= offset]
+        return list(map(_record, later[np.argsort(later["offset"] & _OFFSET_MASK)[:most]].tolist()))
+
     def save_if_due(self) -> None:
         is_quiet = abs(time.time() - self.log.status.st_mtime) > QUIET_SECONDS
         is_long = len(self.view.tail) > _ENTRY.size * (LONGEST_QUIET_TAIL if is_quiet else LONGEST_TAIL)

@@ -19,7 +19,7 @@ from hedgerow.storage.blocks import punch_hole
 from hedgerow.storage.cached_pages import pread_past
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.folder import read_without_waiting
-from hedgerow.storage.objects import Bytes, epoch_prefix
+from hedgerow.storage.objects import Bytes, digest_of, epoch_prefix
 
 LARGEST_BYTES = 2 << 20
 DIGEST_BYTES = 20
@@ -30,6 +30,7 @@ _ERASED_MAGIC = b"\0" + _MAGIC[1:]
 """Before format 4, erasing a torn record could take the first byte of the next."""
 _FIELDS = struct.Struct("<8s20sI8s")
 """The magic, the object's hash and length, and random bytes. Their checksum, the seal, ends header and record."""
+_START = struct.Struct(_FIELDS.format.removesuffix("8s"))
 HEADER_BYTES = _FIELDS.size + SEAL_BYTES
 _FRAME_BYTES = HEADER_BYTES + SEAL_BYTES
 _NONCE_BYTES = 8
@@ -98,10 +99,14 @@ def _runs(
     """Records that lie close together, in order, with their start and end."""
     start, end, run = 0, 0, list[Record]()
     for record in sorted(records, key=attrgetter("offset")):
-        if run and (record.offset > end + gap_bytes or record.end > start + most_bytes):
-            yield start, end, run
-            run = []
-        start, end = (start, max(end, record.end)) if run else (record.offset, record.end)
+        _, offset, length = record
+        stop = offset + length + _FRAME_BYTES
+        if not run or offset > end + gap_bytes or stop > start + most_bytes:
+            if run:
+                yield start, end, run
+            start, end, run = offset, stop, []
+        elif stop > end:
+            end = stop
         run.append(record)
     if run:
         yield start, end, run
@@ -159,6 +164,13 @@ class LogFile:
 
     def _object_in(self, record: Record, data: memoryview) -> Bytes | None:
         header = bytes(data[:HEADER_BYTES])
+        is_usual = (  # As most are, at a third of the cost of parsing it.
+            header.startswith(_START.pack(_MAGIC, record.digest, record.length))
+            and len(record.digest) == DIGEST_BYTES
+            and xxh3_64_digest(header[:-SEAL_BYTES], self.epoch) == header[-SEAL_BYTES:] == data[-SEAL_BYTES:]
+        )
+        if is_usual:
+            return data[HEADER_BYTES:-SEAL_BYTES]
         if self._parse(header, record.offset) != record or data[-SEAL_BYTES:] != header[-SEAL_BYTES:]:
             return None
         return data[HEADER_BYTES:-SEAL_BYTES]
@@ -167,20 +179,26 @@ class LogFile:
         return self._is_sound(record, self.read_object(record))
 
     def intact(self, records: Iterable[Record]) -> Iterator[Record]:
-        """Those for which `is_intact` holds, in the log's order. Neighbours share one read."""
-        for start, end, run in _runs(records, _SEARCH_BYTES, LARGEST_BYTES):
+        """Those for which `is_intact` holds, in the log's order."""
+        return (it for it, data in self.read_objects(records, _SEARCH_BYTES) if self._is_sound(it, data))
+
+    def read_objects(
+        self, records: Iterable[Record], gap_bytes: int = _BLOCK_BYTES
+    ) -> Iterator[tuple[Record, Bytes | None]]:
+        """`read_object` for each, in the log's order. Neighbours share one read."""
+        for start, end, run in _runs(records, gap_bytes, LARGEST_BYTES):
             data = memoryview(b"")
             with suppress(OSError):  # A bad sector spoils only the record that has it.
                 data = memoryview(self._pread(self.descriptor, end - start, start))
             for it in run:
-                if it.end - start > len(data):
-                    found = self.read_object(it)
+                if (stop := it.offset - start + it.length + _FRAME_BYTES) > len(data):
+                    yield it, self.read_object(it)
                 else:
-                    found = self._object_in(it, data[it.offset - start : it.end - start])
-                if self._is_sound(it, found):
-                    yield it
+                    yield it, self._object_in(it, data[it.offset - start : stop])
 
     def _is_sound(self, record: Record, data: Bytes | None) -> bool:
+        if data is not None and len(record.digest) == DIGEST_BYTES:
+            return digest_of(data) == record.digest
         return data is not None and is_sound(epoch_prefix(self.epoch) + record.digest.hex(), data)
 
     def walk(self, start: Position) -> Iterator[tuple[Record, Position | None]]:
