@@ -31,12 +31,14 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
     """
     import duckdb
 
+    from hedgerow.client.reading.dataset import PLACEHOLDER, Countable
+
     with duckdb.connect(config={"python_enable_replacements": False}) as connection, Pool(1) as pool:
         snapshot = store.snapshot(ref)
-        samples = snapshot.to_dataset()
+        samples = Countable(snapshot)
 
         def answer() -> Iterator[tuple[list[str], list[list[Any]]]]:
-            connection.register("samples", samples)
+            connection.from_arrow(samples).project(f'* exclude ("{PLACEHOLDER}")').create_view("samples")
             if (result := connection.sql(query)) is not None:
                 kinds = result.types
                 for batch in with_text(result).to_arrow_reader(_ROWS_A_TABLE):
@@ -56,7 +58,7 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             if samples.failures:
                 raise samples.failures[0] from None
-            names = zip(samples.schema.names, snapshot.schema.names, strict=True)
+            names = zip(samples.schema.names[1:], snapshot.schema.names, strict=True)
             renamed = [f'"{shown}"' for shown, stored in names if shown != stored]
             hint = f"\nSQL ignores case, so names that differ only in case are numbered: {', '.join(renamed):.500}"
             raise InvalidInput(f"the query failed: {error!s:.1000}{hint * bool(renamed)}") from None

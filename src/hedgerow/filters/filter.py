@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.filters import fitting, steps, terms
+from hedgerow.filters import fitting, statistics, steps, terms
 from hedgerow.filters.bits import MAX_LOCATED, SPAN_ROWS, WIDE_SPAN_ROWS, are_narrow
 from hedgerow.filters.text import parse_where
 from hedgerow.format.claims import Mask
@@ -55,6 +55,10 @@ class Filter:
     def with_columns(self, column: Callable[[list[str]], pc.Expression]) -> pc.Expression:
         """Its expression, with what `column` gives for the path of each column."""
         return terms.expression(self._terms, column)
+
+    def skipping(self, schema: pa.Schema) -> statistics.Skipping:
+        """What it can rule out by the statistics of these columns."""
+        return statistics.Skipping(self._terms, schema)
 
     def check(self, schema: pa.Schema) -> None:
         """What a filter means is judged here and not in `encode`, so that a pin of any release can be replayed."""

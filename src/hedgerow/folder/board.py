@@ -15,7 +15,7 @@ from xxhash import xxh3_64_digest
 from hedgerow.engine.coordination.answers import CLAIM_SECONDS, Part
 from hedgerow.storage import own_files
 
-KEPT_QUESTIONS = 64
+KEPT_QUESTIONS = 160
 _QUESTION, _FILES = re.compile(r"[0-9a-f]{40}"), re.compile(r"tallies|[0-9]+")
 _TALLY = struct.Struct("<II")
 """A tally, and its complement."""

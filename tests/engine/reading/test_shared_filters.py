@@ -152,8 +152,8 @@ def test_a_node_judges_a_filter_for_itself(pin):
 
 @pytest.mark.parametrize("address", ["folder"], indirect=True)
 def test_a_folder_mends_damaged_answers_and_keeps_few(pin, tmp_path, monkeypatch):
-    worked, work = [], Passing.work
-    monkeypatch.setattr(Passing, "work", lambda self, number: worked.append(number) or work(self, number))
+    worked, names, work = [], set(), Passing.work
+    monkeypatch.setattr(Passing, "work", lambda it, n: names.add(it.name) or worked.append(n) or work(it, n))
     monkeypatch.setattr(folder_board, "CLAIM_SECONDS", 0.05)
     monkeypatch.setattr(folder_board, "KEPT_QUESTIONS", 3)
 
@@ -168,7 +168,7 @@ def test_a_folder_mends_damaged_answers_and_keeps_few(pin, tmp_path, monkeypatch
     read_through("a")
     read_through("b")
     assert sorted(worked) == list(range(6))
-    (question,) = (tmp_path / "store/answers").iterdir()
+    (question,) = (tmp_path / "store/answers" / name for name in names)
     for name in "0", "tallies":
         (question / name).write_bytes(b"\7" + (question / name).read_bytes()[1:-1] + b"\7")
     (question / "3").write_bytes(b"")

@@ -15,12 +15,16 @@ from pyarrow.fs import LocalFileSystem
 from hedgerow import values
 from hedgerow.client.reading import failing
 from hedgerow.client.reading.dialects import DUCKDB, exact_for_duckdb
+from hedgerow.client.reading.streams import BATCH_ROWS
 from hedgerow.errors import HedgerowError
 from hedgerow.filters import frozen, parse
+from hedgerow.filters.comparisons import UNKNOWN
 
 if TYPE_CHECKING:
     from hedgerow.client.snapshot import Snapshot
 
+PLACEHOLDER = "\trow"
+"""No column can have a tab in its name."""
 _FIRST_ROWS = 32
 _NO_FILE = "/dev/null/a snapshot has no files: read it by scanner(), to_table() or to_batches()"
 
@@ -36,9 +40,11 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     Arrow's C++ cannot call that, so it is shown a file that cannot exist: it then fails, rather than finds no rows.
     """
 
-    def __init__(self, snapshot: "Snapshot", where: pc.Expression | None = None) -> None:
-        format = ds.IpcFileFormat()
-        schema = pa.schema(zip(stored_names(snapshot), map(DUCKDB.type, snapshot.schema.types), strict=True))
+    def __init__(
+        self, snapshot: "Snapshot", where: pc.Expression | None = None, schema: pa.Schema | None = None
+    ) -> None:
+        format, types = ds.IpcFileFormat(), map(DUCKDB.type, snapshot.schema.types)
+        schema = schema or pa.schema(zip(stored_names(snapshot), types, strict=True))
         super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], schema, format)
         self._snapshot, self._where = snapshot, frozen(where)
         self.failures: deque[HedgerowError] = deque(maxlen=1)
@@ -59,6 +65,38 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         if filter is None or self._where is None:
             return self._where if filter is None else filter
         return self._where & filter
+
+
+class Countable(Dataset):
+    """It has a first column of nulls, to be hidden by a view. For `count(*)`, DuckDB reads a table's first column."""
+
+    def __init__(self, snapshot: "Snapshot") -> None:
+        self._shown = Dataset(snapshot)
+        super().__init__(snapshot, None, self._shown.schema.insert(0, pa.field(PLACEHOLDER, pa.bool_())))
+        self.failures = self._shown.failures
+
+    def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> Any:
+        if columns == [PLACEHOLDER]:
+            return _Counter(self._shown.scanner(None, filter))
+        if PLACEHOLDER in (columns := self.schema.names if columns is None else columns):
+            columns = {name: UNKNOWN if name == PLACEHOLDER else pc.field(name) for name in columns}
+        return self._shown.scanner(columns, filter, **options)
+
+
+class _Counter:
+    """A scanner that gives a null for each row of another."""
+
+    def __init__(self, rows: "Scanner") -> None:
+        self._rows = rows
+
+    def to_reader(self) -> pa.RecordBatchReader:
+        nulls = pa.record_batch({PLACEHOLDER: pa.nulls(BATCH_ROWS, pa.bool_())})
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            for left in range(self._rows.count_rows(), 0, -len(nulls)):
+                yield nulls[:left]
+
+        return failing.reader(nulls.schema, batches())
 
 
 class Scanner:
@@ -129,7 +167,8 @@ class Scanner:
         return self._project(self._snapshot.take(indices, self._read, where=self._where))
 
     def count_rows(self) -> int:
-        return self._snapshot.count(where=self._where)
+        with self._noting_failure():
+            return self._snapshot.count(where=self._where)
 
     def _as_stored(self, path: list[str]) -> pc.Expression:
         """What gives a field of the dataset, in its type there: DuckDB must get the same rows as by its own test."""

@@ -14,7 +14,7 @@ from hedgerow.filters import bits
 from hedgerow.format.claims import I64, Mask
 from hedgerow.service import messages
 from hedgerow.service.links import ListPlaces
-from hedgerow.service.questions import Locate, Passes
+from hedgerow.service.questions import Locate, Passes, Tally
 
 if TYPE_CHECKING:
     from hedgerow.filters.filter import Filter
@@ -98,9 +98,9 @@ class Spans:
     def groups(self, indexes: range | None) -> Iterator[Group]:
         """The rows with these indexes, or else all that pass, as they are found."""
         if indexes is None:
-            numbers = self._spans if self._totals is None else np.flatnonzero(np.diff(self._totals)).tolist()
-            for number, encoded in self._stream(numbers, 1):
-                yield Stretch(number * self._span, bits.decode(encoded, len(self._rows(number))))
+            for numbers in self._unless_empty():
+                for number, encoded in self._stream(numbers, 1):
+                    yield Stretch(number * self._span, bits.decode(encoded, len(self._rows(number))))
             return
         before = self._before()
         bounds = before.clip(indexes.start, max(indexes.start, indexes.stop))
@@ -109,6 +109,17 @@ class Spans:
             ends = bounds[number : number + 2] - before[number]
             first, passes = bits.between(encoded, len(rows), *ends.tolist())
             yield Stretch(rows.start + first, passes)
+
+    def _unless_empty(self) -> Iterator[Sequence[int]]:
+        """The spans in which rows may pass. The first comes alone, since it is often all that `head` needs."""
+        if self._totals is not None:
+            yield np.flatnonzero(np.diff(self._totals)).tolist()
+        elif not self._question or len(self._spans) <= 1:
+            yield self._spans
+        else:
+            yield [0]
+            known = self._source.session.call(Tally(self._question, []))
+            yield [number for number in self._spans[1:] if known.get(number) != 0]
 
     def _stream(self, numbers: Sequence[int], step: int) -> Iterator[tuple[int, bytes]]:
         lots = [list(numbers[at : at + step]) for at in range(0, len(numbers), step)]

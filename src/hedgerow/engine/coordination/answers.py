@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from time import monotonic
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from hedgerow.engine.coordination.turns import Turn, Turns, Unwanted, caller_waits
 from hedgerow.errors import Unavailable
@@ -76,6 +76,8 @@ class Answers:
         self.board = board
         self._parts: Cache[Part] = Cache(cache_bytes * 7 // 8)
         self._whole: Cache[dict[int, int]] = Cache(cache_bytes // 8)
+        self.derived: Cache[Any] = Cache(cache_bytes)
+        """What this process has made of some parts, by all that it depends on."""
         self._turns, self._aside = Turns(_AT_ONCE), Turns(_AT_ONCE)
         self._callers: dict[tuple[str, int], list[Callable[[], bool]]] = {}
 
@@ -83,9 +85,21 @@ class Answers:
         """Those that are known by now, of so many parts."""
         if (found := self._whole.get(question)) is None:
             found = await self.board.tallies(question)
-            if len(found) == parts:
-                self._whole.put(question, found, _ENTRY_BYTES + 100 * parts)
+            self.keep_if_whole(question, parts, found)
         return found
+
+    def keep_if_whole(self, question: str, parts: int, tallies: dict[int, int]) -> None:
+        if len(tallies) == parts:
+            self._whole.put(question, tallies, _ENTRY_BYTES + 100 * parts)
+
+    async def known(self, question: str, number: int) -> Part | None:
+        """A part, if somebody has worked it out."""
+        return self._parts.get((question, number)) or await self.board.get(question, number)
+
+    async def post(self, question: str, number: int, part: Part) -> None:
+        """For a part that is only a hint, or that says itself what it is true of. It replaces any earlier one."""
+        await self.board.claim(question, number)
+        await self.board.put(question, number, part)
 
     async def part(self, question: str, number: int, work: Callable[[int], Awaitable[Part]]) -> Part:
         """`work` runs in `turns.current`, which ends it once all who asked for the part have gone."""

@@ -1,4 +1,7 @@
-"""Which rows of a commit pass a filter, a span of rows at a time."""
+"""Which rows of a commit pass a filter, a span of rows at a time.
+
+It tests only the rows that it can neither take over from another commit's answer, nor rule out by statistics.
+"""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -9,6 +12,7 @@ import pyarrow as pa
 from blake3 import blake3
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column, producer_and_key
 from hedgerow.api.limits import MAX_READ_ROWS
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.coordination import turns
@@ -16,19 +20,26 @@ from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import reads
-from hedgerow.engine.reading.scan_order import held_positions, leaves, within
+from hedgerow.engine.reading.earlier_answers import Earlier
+from hedgerow.engine.reading.scan_order import first_positions, held_positions
 from hedgerow.engine.reading.selection import select
+from hedgerow.engine.reading.skipping import Skipper
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import bits
 from hedgerow.filters.filter import Filter
-from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
 from hedgerow.format.links import LINK
-from hedgerow.format.states import MASKED, ROWS
-from hedgerow.util.tasks import map_limited, offload
+from hedgerow.format.states import MASKED
+from hedgerow.util.caching import cached_property
+from hedgerow.util.tasks import Cache, map_limited, offload
 
 _READ_BYTES = 32 << 20
 _SPANS_AT_ONCE = 8
+_LEAST_GAP = 1 << 15
+"""Fewer rows than this are quicker to test again than to read around."""
+_FEW_SPANS = 2
+_NEAR = 16
+"""A commit that must test over one in this many of its rows or spans becomes the one that later commits start from."""
 _MEANING = 3
 """Raise it whenever a filter comes to keep other rows, since a folder keeps answers from one release to the next."""
 _decode = lru_cache(4)(Filter.decode)
@@ -41,7 +52,10 @@ class Passing:
         self._engine, self._version, self._filter = engine, version, filter
         self._schema = select(version, filter.columns)
         self._span = filter.span_rows(self._schema)
-        self.name = blake3(f"passing {_MEANING} {commit_id} {self._span} ".encode() + where).hexdigest(20)
+        self._commit_id, self._where = commit_id, where
+        self.name = self._name_at(commit_id)
+        self._earlier: Cache[tuple[list[str], Earlier | None]] = Cache(1)
+        self._is_checked = False
         self.parts = -(-version.manifest.rows // self._span)
 
     @classmethod
@@ -49,11 +63,37 @@ class Passing:
         return cls(engine, commit_id, version, where, await offload(64 * len(where), _decode, where))
 
     async def check(self) -> None:
-        await asyncio.to_thread(self._filter.check, self._schema)
+        if not self._is_checked:
+            await asyncio.to_thread(self._filter.check, self._schema)
+            self._is_checked = True
+
+    async def tallies(self) -> dict[int, int]:
+        """Those that are known, or take next to no work."""
+        answers, rows = self._engine.answers, self._version.manifest.rows
+        known = await answers.tallies(self.name, self.parts)
+        if len(known) == self.parts:
+            return known
+        await self.check()
+        starts, earlier = await self._start()
+        taken = await earlier.tallies(self._engine, self._span, rows) if earlier else {}
+        if self.parts - len(known | taken) > _FEW_SPANS or not taken:
+            known |= dict.fromkeys((await self._skipper.empty_spans(self._span)).tolist(), 0)
+        left = [number for number in range(self.parts) if number not in known and number not in taken]
+        is_near = earlier is not None and (rows - earlier.shared_rows()) * _NEAR <= rows
+        if (is_near and taken and len(left) <= max(_FEW_SPANS, self.parts // _NEAR)) or not left:
+            known |= taken
+        elif self._commit_id not in starts:  # All its spans then come to be on the board.
+            await answers.post(self._hint, 0, Part(0, " ".join([self._commit_id, *starts[:1]]).encode()))
+        if known and self.parts - len(known) <= _FEW_SPANS:
+            left = [number for number in range(self.parts) if number not in known]
+            known |= {
+                n: part.tally for n, part in zip(left, await map_limited(self._part, left), strict=True)
+            }
+        answers.keep_if_whole(self.name, self.parts, known)
+        return known
 
     async def mask(self, number: int) -> Mask:
-        part = await self._engine.answers.part(self.name, number, self.work)
-        return bits.decode(part.data, len(self._rows(number)))
+        return bits.decode((await self._part(number)).data, len(self._rows(number)))
 
     async def positions(self) -> AsyncIterator[I64]:
         """Of all the rows that pass, in order, some at a time. If the filter names ids, it reads no other row."""
@@ -66,20 +106,59 @@ class Passing:
                 yield named[: len(table)][await asyncio.to_thread(filter.mask, table)]
                 named = named[len(table) :]
             return
-        for first in range(0, self.parts, _SPANS_AT_ONCE):
-            masks = await map_limited(self.mask, range(self.parts)[first:][:_SPANS_AT_ONCE])
-            yield np.flatnonzero(np.concatenate(masks)) + first * self._span
+        known = await self.tallies()
+        numbers = [number for number in range(self.parts) if known.get(number) != 0]
+        for first in range(0, len(numbers), _SPANS_AT_ONCE):
+            masks = await map_limited(self.mask, some := numbers[first : first + _SPANS_AT_ONCE])
+            yield np.concatenate(
+                [np.flatnonzero(it) + n * self._span for n, it in zip(some, masks, strict=True)]
+            )
 
     async def work(self, number: int) -> Part:
         await self.check()
         rows, turn = self._rows(number), turns.current.get()
-        passed, done = np.empty(len(rows), bool), 0
-        while done < len(rows):
-            if turn.is_over():
-                await turn.renew()
-            async for mask in self._masks(rows[done:], turn):
-                passed[done : (done := done + len(mask))] = mask
+        passed, untested = np.zeros(len(rows), bool), np.ones(len(rows), bool)
+        if earlier := (await self._start())[1]:
+            await earlier.fill(self._engine, self._span, rows, passed, untested)
+        await self._skipper.rule_out(number, rows, untested)
+        for done, stop in _stretches(untested):
+            while done < stop:
+                if turn.is_over():
+                    await turn.renew()
+                async for mask in self._masks(rows[done:stop], turn):
+                    passed[done : (done := done + len(mask))] = mask
         return Part(int(np.count_nonzero(passed)), bits.encode(passed))
+
+    async def _part(self, number: int) -> Part:
+        return await self._engine.answers.part(self.name, number, self.work)
+
+    def _name_at(self, commit_id: str) -> str:
+        return blake3(f"passing {_MEANING} {commit_id} {self._span} ".encode() + self._where).hexdigest(20)
+
+    @cached_property
+    def _hint(self) -> str:
+        """The question whose one part names the latest commits that have answered this filter on these types."""
+        return self._name_at(f"{self._engine.store.name} {blake3(self._schema.serialize()).hexdigest()}")
+
+    @cached_property
+    def _skipper(self) -> Skipper:
+        return Skipper(self._engine, self._version, self._filter, self._schema)
+
+    async def _start(self) -> tuple[list[str], Earlier | None]:
+        """The commits that the hint names, and the first of the others that has any of the same rows."""
+
+        async def find() -> tuple[tuple[list[str], Earlier | None], int]:
+            hint = await self._engine.answers.board.get(self._hint, 0)
+            starts, found = hint.data.decode().split() if hint else [], None
+            producers = frozenset(producer_and_key(it)[0] for it in self._schema.names if is_key_column(it))
+            for other in starts:
+                if other != self._commit_id and not found:
+                    found = await Earlier.of(
+                        self._engine, self._version, producers, other, self._name_at(other)
+                    )
+            return (starts, found), 1
+
+        return await self._earlier.load(None, find)
 
     async def _masks(self, rows: range, turn: turns.Turn) -> AsyncIterator[Mask]:
         """For the first of these rows, at most until the turn is over."""
@@ -108,6 +187,15 @@ class Passing:
 
     def _rows(self, number: int) -> range:
         return range(self._version.manifest.rows)[number * self._span :][: self._span]
+
+
+def _stretches(wanted: Mask) -> list[list[int]]:
+    """The starts and stops of a few stretches that cover these rows."""
+    edges = np.flatnonzero(np.diff(wanted, prepend=False, append=False))
+    is_kept = np.ones(len(edges), bool)
+    is_kept[1:-1] = np.repeat(edges[2::2] - edges[1:-1:2] >= _LEAST_GAP, 2)
+    found: list[list[int]] = edges[is_kept].reshape(-1, 2).tolist()
+    return found
 
 
 def _require_stored(table: pa.Table) -> None:
@@ -153,8 +241,4 @@ async def locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
     masked = np.flatnonzero(await version.states(numbers) & MASKED)
     for number, own in grouped(numbers[masked]):
         positions[masked[own]] = (await held_positions(version, number)).searchsorted(positions[masked[own]])
-    indexes = numbers >> tree.LEAF_BITS
-    async for index, held in leaves(version, lambda each: len(indexes[within(indexes, each.leaves)]) > 0):
-        rows, at = await version.leaf(index) & ROWS, within(indexes, range(index, index + 1))
-        positions[at] += (np.cumsum(rows) - rows)[numbers[at] & tree.LEAF_MASK] + held.start
-    return positions
+    return positions + await first_positions(version, numbers)

@@ -9,7 +9,7 @@ import numpy as np
 from hedgerow.engine.data.rowset import ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.format import tree
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, grouped
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, grouped
 from hedgerow.format.pack import Pointer
 from hedgerow.format.states import MASKED, ROWS
 from hedgerow.storage.gathering import READS_AT_ONCE
@@ -21,6 +21,17 @@ class Stretch(NamedTuple):
 
     leaves: range
     rows: range
+
+
+class Held(NamedTuple):
+    """Segments of rows in order, with their states and the positions of their first rows."""
+
+    numbers: I64
+    states: I64
+    firsts: I64
+
+    def take(self, which: Mask) -> "Held":
+        return Held(*(each[which] for each in self))
 
 
 async def leaves(version: Version, is_wanted: Callable[[Stretch], bool]) -> AsyncIterator[tuple[int, range]]:
@@ -51,6 +62,36 @@ async def leaves(version: Version, is_wanted: Callable[[Stretch], bool]) -> Asyn
 
 def within(ascending: I64, bounds: range) -> slice:
     return slice(bisect_left(ascending.data, bounds.start), bisect_left(ascending.data, bounds.stop))
+
+
+async def held_between(version: Version, rows: range) -> Held:
+    """The segments that have any of these rows."""
+    found = [np.zeros((3, 0), np.int64)]
+    async for index, held in leaves(
+        version, lambda it: it.rows.start < rows.stop and rows.start < it.rows.stop
+    ):
+        states = await version.leaf(index)
+        counts = states[at := np.flatnonzero(states & ROWS)] & ROWS
+        stops = np.cumsum(counts) + held.start
+        own = (stops > rows.start) & (stops - counts < rows.stop)
+        found.append(np.stack([at + (index << tree.LEAF_BITS), states[at], stops - counts])[:, own])
+    return Held(*np.concatenate(found, axis=1))
+
+
+async def first_positions(version: Version, numbers: I64) -> I64:
+    """How many rows come before each of these ascending segments, whether or not the version holds it."""
+    found, indexes = np.zeros(len(numbers), np.int64), numbers >> tree.LEAF_BITS
+
+    def is_wanted(stretch: Stretch) -> bool:
+        """A leaf without rows is never offered, so each stretch also answers for all that follow it."""
+        after = found[bisect_left(indexes.data, stretch.leaves.stop) :]
+        np.maximum(after, stretch.rows.stop, out=after)
+        return len(indexes[within(indexes, stretch.leaves)]) > 0
+
+    async for index, held in leaves(version, is_wanted):
+        rows, at = await version.leaf(index) & ROWS, within(indexes, range(index, index + 1))
+        found[at] = (np.cumsum(rows) - rows)[numbers[at] & tree.LEAF_MASK] + held.start
+    return found
 
 
 async def addresses_at(version: Version, positions: I64) -> I64:
