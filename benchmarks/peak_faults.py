@@ -78,7 +78,18 @@ def run(cluster: Cluster, case: str, seconds: float, *options: object) -> dict:
 @click.option("--processes", default=4, help="Of the clients.")
 @click.option("--rate", default=0.0, help="By default it first finds the top rate.")
 @click.option("--seconds", default=8.0)
-def main(folder: Path, cases: list[str], nodes: int, processes: int, rate: float, seconds: float) -> None:
+@click.option(
+    "--rest-seconds", default=0.0, help="Before each case. A leader resigns less readily in its first minute."
+)
+def main(
+    folder: Path,
+    cases: list[str],
+    nodes: int,
+    processes: int,
+    rate: float,
+    seconds: float,
+    rest_seconds: float,
+) -> None:
     cluster, clients = LoopbackCluster(folder.resolve(), nodes), ("--processes", processes)
     cluster.zones = nodes
     try:
@@ -89,6 +100,7 @@ def main(folder: Path, cases: list[str], nodes: int, processes: int, rate: float
             print(f"the top rate is {top:.0f} cycles a second", flush=True)
             rate = top * 2 / 3
         for case in cases or CASES:
+            time.sleep(rest_seconds)
             figures = run(cluster, case, seconds, "--rate", rate, "--threads", 128, *clients)
             whole = figures["whole"]
             line = f"{case:13} {whole['cycles_per_second']:4.0f} a second, gap {figures['longest_gap_ms']:5.0f} ms"
