@@ -109,6 +109,23 @@ Three more causes were found by reading. Tests show them, but none was timed alo
   The simulator shows the fault and its cure. The runs' own logs were not read.
 - **The [two hangs](classes-and-costs.md#two-hangs) are still unexplained.** A lease that outlived its attempt would explain both with nothing hanging, but we found no path that leaks one. [A later search did](bugs/retry_waits_for_its_own_lease.md).
 
+## With rounds
+
+`benchmarks/peak_faults.py --nodes 13`, in memory on 32 quiet cores, through the real client. Eight client processes reached 457 cycles a second, which may be their own limit, and then offered 305. Three runs of 7 s each, in ms:
+
+| the whole node of | is | longest gap | the cycle's p99 |
+| --- | --- | --- | --- |
+| Nobody | | 32 | 129 |
+| The leader | killed | 52, 57, 80 | 100, 110, 113 |
+| | paused | 745, 670, 485 | 983, 853, 802 |
+| | run for 5 ms in 50 | 322, 260, 183 | **2,425, 2,256,** 1,937 |
+| An index's first holder | killed | 337, 53, 44 | 364, 138, 106 |
+| | paused | 370, 317, 380 | 532, 538, 515 |
+| | run for 5 ms in 50 | 156, 179, 244 | 876, 636, 890 |
+
+The slowed leader misses the aim of 2 s. Its timer of 25 ms shows only half of its time as lost, and it had been elected seconds before, so by arithmetic it stays for 1.6 s, where an older one would stay for 0.8.
+Looking again at once after a late timer would show nine tenths. We did not build that, since it would also make leaders resign on machines that are merely busy.
+
 ## What is left
 
 - A node takes longer to start than its index takes to catch up. With two copies, its twin's loop is about nine tenths full meanwhile. A return was not run with a large index, or after a partition.

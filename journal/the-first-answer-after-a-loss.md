@@ -51,3 +51,8 @@ The warden could have divided the lost share in the map instead. That needs no p
 
 They answered the warden, so only 30 rounds without progress replaced them, and writes waited for 34 s. Now the warden asks a holder that stands still to read the map, and counts it as silent if it says that it cannot.
 In the simulator writes wait under 5 s. Fewer rounds for all who stand still would have replaced holders that were only starting.
+
+## A store of 0.8.0
+
+Seven real nodes of 0.8.0 loaded 30 million rows, and archived 4,000 op ids. After the upgrade, the runs were stored 10 s from the start, and the op ids' share had taken over. A write with overlap and a look-up meanwhile took 0.4 s.
+All were then killed and three emptied: writes resumed after 5.7 s. Every op id was replayed before and after that, with its first answer, and `check` was clean. That is one run, on busy cores.
