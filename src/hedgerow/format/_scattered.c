@@ -7,6 +7,7 @@
 typedef uint64_t u64;
 
 #define POSITION_BITS 16
+#define HINTS 8192
 #define ROWS (((u64)1 << 17) - 1) /* These three are as in states.py. */
 #define LIVE ((u64)1 << 17)
 #define MASKED ((u64)1 << 39)
@@ -68,46 +69,131 @@ static PyObject *place(PyObject *self, PyObject *args) {
     return result;
 }
 
-FOR_EACH_PROCESSOR static void pick_all(Words words, Words masks, Words before, Words stored, Words rows, Words numbers, u64 *picks) {
-    for (size_t i = 0, query = 0; words.count && i < rows.count; i++) {
-        u64 word = at(rows, i) >> 6, bit = 1ULL << at(rows, i) % 64;
-        query += query + 1 < words.count && at(words, query) < word;
-        if (at(words, query) != word) {
+/* A `RowSet`, and where the last address was found in it. */
+typedef struct { Words words, masks, before; u64 word, query; } Finder;
+
+static int is_sound(Finder in) { return in.words.count == in.masks.count && in.before.count == in.masks.count + 1; }
+
+/* The index of a row, or -1. A scan's words follow each other. Others have hints, so that few take a search. */
+static inline u64 index_of(Finder *in, uint32_t *hints, u64 address) {
+    u64 word = address >> 6, bit = 1ULL << address % 64, query = in->query + (word - in->word);
+    if (__builtin_expect(query >= in->words.count || at(in->words, query) != word, 0)) {
+        uint32_t *hint = hints + (word + (word >> (POSITION_BITS - 6)) * 157) % HINTS;
+        if (!in->words.count) return -1;
+        if (at(in->words, query = *hint) != word) {
             query = 0;
-            for (size_t left = words.count, half; (half = left / 2); left -= half) query += at(words, query + half) <= word ? half : 0;
+            for (size_t left = in->words.count, half; (half = left / 2); left -= half)
+                query += at(in->words, query + half) <= word ? half : 0;
+            if (at(in->words, *hint = query) != word) return -1;
         }
-        u64 mask = at(masks, query), row = at(before, query) + __builtin_popcountll(mask & (bit - 1));
-        if (at(words, query) == word && mask & bit && row < stored.count && at(stored, row) >> POSITION_BITS == at(numbers, i)) picks[row] = i;
+    }
+    u64 mask = at(in->masks, query);
+    in->word = word, in->query = query;
+    return mask & bit ? at(in->before, query) + __builtin_popcountll(mask & (bit - 1)) : (u64)-1;
+}
+
+static int as_entries(PyObject *list, Py_ssize_t index, Words *rows, Words *numbers) {
+    return PyArg_ParseTuple(PyList_GET_ITEM(list, index), "O&O&", as_words, rows, as_words, numbers) &&
+           (rows->count == numbers->count || misfit());
+}
+
+static Py_ssize_t count_entries(PyObject *list) {
+    Words rows, numbers;
+    Py_ssize_t all = 0;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(list); i++, all += rows.count)
+        if (!as_entries(list, i, &rows, &numbers)) return -1;
+    return all;
+}
+
+FOR_EACH_PROCESSOR static void pick_all(Finder in, uint32_t *hints, Words stored, Words rows, Words numbers, u64 first,
+                                        u64 *restrict picks) {
+    for (size_t i = 0; i < rows.count; i++) {
+        u64 row = index_of(&in, hints, at(rows, i));
+        if (row < stored.count && at(stored, row) >> POSITION_BITS == at(numbers, i)) picks[row] = first + i;
     }
 }
 
 static PyObject *pick(PyObject *self, PyObject *args) {
-    Words words, masks, before, stored, rows, numbers;
-    if (!PyArg_ParseTuple(args, "O&O&O&O&O&O&", as_words, &words, as_words, &masks, as_words, &before, as_words, &stored,
-                          as_words, &rows, as_words, &numbers)) return NULL;
-    if (words.count != masks.count || before.count != masks.count + 1 || rows.count != numbers.count) return misfit();
-    PyObject *result = filled(stored.count, 0xFF);
-    if (result) pick_all(words, masks, before, stored, rows, numbers, words_of(result));
+    Finder in = {0};
+    Words stored, rows, numbers;
+    PyObject *found;
+    uint32_t hints[HINTS] = {0};
+    if (!PyArg_ParseTuple(args, "O&O&O&O!O&", as_words, &in.words, as_words, &in.masks, as_words, &in.before, &PyList_Type,
+                          &found, as_words, &stored)) return NULL;
+    PyObject *result = is_sound(in) ? filled(stored.count, 0xFF) : misfit();
+    for (Py_ssize_t i = 0, first = 0; result && i < PyList_GET_SIZE(found); i++) {
+        if (!as_entries(found, i, &rows, &numbers)) Py_CLEAR(result);
+        else pick_all(in, hints, stored, rows, numbers, first, words_of(result)), first += rows.count;
+    }
     return result;
 }
 
-FOR_EACH_PROCESSOR static void join_all(const uint8_t *restrict planes, size_t count, u64 *restrict words) {
+/* It returns the rest of `skipped`. */
+FOR_EACH_PROCESSOR static Words pick_all_but(Finder in, uint32_t *hints, Words skipped, Words rows, u64 first, u64 *restrict picks) {
+    for (size_t i = 0, count = at(in.before, in.masks.count); i < rows.count; i++) {
+        u64 row = index_of(&in, hints, at(rows, i));
+        if (skipped.count && at(skipped, 0) == first + i) skipped.first += skipped.step, skipped.count--;
+        else if (row < count) picks[row] = first + i;
+    }
+    return skipped;
+}
+
+static PyObject *pick_any(PyObject *self, PyObject *args) {
+    Finder in = {0};
+    Words skipped, rows, numbers;
+    PyObject *found;
+    uint32_t hints[HINTS] = {0};
+    if (!PyArg_ParseTuple(args, "O&O&O&O!O&", as_words, &in.words, as_words, &in.masks, as_words, &in.before, &PyList_Type,
+                          &found, as_words, &skipped)) return NULL;
+    PyObject *result = is_sound(in) ? filled(at(in.before, in.masks.count), 0xFF) : misfit();
+    for (Py_ssize_t i = 0, first = 0; result && i < PyList_GET_SIZE(found); i++) {
+        if (!as_entries(found, i, &rows, &numbers)) Py_CLEAR(result);
+        else skipped = pick_all_but(in, hints, skipped, rows, first, words_of(result)), first += rows.count;
+    }
+    if (result && skipped.count) Py_SETREF(result, misfit());
+    return result;
+}
+
+static PyObject *numbers_in(PyObject *self, PyObject *args) {
+    Words rows, numbers;
+    PyObject *found;
+    Py_ssize_t all, kept = 0;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &found) || (all = count_entries(found)) < 0) return NULL;
+    u64 *seen = PyMem_Malloc(8 * (HINTS + all));
+    if (!seen) return PyErr_NoMemory();
+    for (size_t i = 0; i < HINTS; i++) seen[i] = i + 1; /* No number of that place. */
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(found) && as_entries(found, i, &rows, &numbers); i++) {
+        const Words own = numbers;
+        for (size_t j = 0; j < own.count; j++) {
+            u64 number = at(own, j);
+            if (seen[number % HINTS] != number) seen[HINTS + kept++] = seen[number % HINTS] = number;
+        }
+    }
+    PyObject *result = PyErr_Occurred() ? NULL : PyByteArray_FromStringAndSize((char *)(seen + HINTS), 8 * kept);
+    PyMem_Free(seen);
+    return result;
+}
+
+/* Into little-endian words. Compilers make shuffles of this form. */
+FOR_EACH_PROCESSOR static void join_all(const uint8_t *restrict planes, size_t count, u64 *words) {
+    uint8_t *restrict bytes = (uint8_t *)words;
     for (size_t i = 0; i < count; i++)
-        for (int plane = 0; plane < 8; plane++) words[i] |= (u64)planes[plane * count + i] << 8 * plane;
+        for (int plane = 0; plane < 8; plane++) bytes[8 * i + plane] = planes[plane * count + i];
 }
 
 static PyObject *join_planes(PyObject *self, PyObject *args) {
-    const uint8_t *planes;
-    Py_ssize_t bytes;
-    unsigned long long row;
-    if (!PyArg_ParseTuple(args, "y#K", &planes, &bytes, &row)) return NULL;
-    size_t count = bytes / 16;
-    PyObject *result = filled(2 * count, 0);
-    if (!result) return NULL;
-    u64 *words = words_of(result);
-    join_all(planes, count, words);
-    join_all(planes + 8 * count, count, words + count);
-    for (size_t i = 0; i < count; i++) words[i] = row += words[i];
+    Words planes, lows, counts;
+    if (!PyArg_ParseTuple(args, "O&O&O&", as_words, &planes, as_words, &lows, as_words, &counts)) return NULL;
+    size_t all = 0;
+    for (size_t page = 0; page < counts.count; page++) all += Py_MIN(at(counts, page), planes.count + 1);
+    if (planes.step != 8 || planes.count != 2 * all || lows.count != counts.count) return misfit();
+    PyObject *result = PyByteArray_FromStringAndSize(NULL, 16 * all);
+    for (size_t page = 0, done = 0, count; result && page < counts.count; page++, done += count) {
+        u64 *rows = words_of(result) + done, row = at(lows, page);
+        join_all((uint8_t *)planes.first + 16 * done, count = at(counts, page), rows);
+        join_all((uint8_t *)planes.first + 16 * done + 8 * count, count, rows + all);
+        for (size_t i = 0; i < count; i++) rows[i] = row += rows[i];
+    }
     return result;
 }
 
@@ -208,7 +294,8 @@ static PyObject *note_held(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS}, {"pick", pick, METH_VARARGS}, {"join_planes", join_planes, METH_VARARGS},
-                                {"split_planes", split_planes, METH_VARARGS},
+                                {"split_planes", split_planes, METH_VARARGS}, {"pick_any", pick_any, METH_VARARGS},
+                                {"numbers_in", numbers_in, METH_VARARGS},
                                 {"states_of", states_of, METH_VARARGS}, {"note_held", note_held, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scattered", NULL, -1, methods};
 

@@ -137,14 +137,15 @@ def pages_span(pages: Directory) -> Span:
     return Span(first, listed[-1][4] - first, verify)
 
 
-def decode_pages(schema: pa.Schema, pages: Directory, data: Bytes) -> list[Entries]:
-    buffer, first = pa.py_buffer(data), int(pages["start"][0])
-    decoded = []
-    for low, _, start, middle, stop, _ in pages.tolist():
-        values = pa.ipc.read_record_batch(buffer[middle - first : stop - first], schema)
-        packed = memoryview(data)[start - first : middle - first]
-        frame = packed[4 : 4 + int.from_bytes(packed[:4], "little")]
-        planes = _ZSTD.decompress(frame, 16 * len(values), asbytes=True)
-        both = np.frombuffer(_scattered.join_planes(planes, low), np.int64)
-        decoded.append(Entries(both[: len(values)], both[len(values) :], values))
-    return decoded
+def decode_pages(schema: pa.Schema, pages: Directory, data: Bytes) -> tuple[Entries, list[int]]:
+    """Also how many entries each page has."""
+    buffer, view, first = pa.py_buffer(data), memoryview(data), int(pages["start"][0])
+    batches, frames = [], []
+    for _, _, start, middle, stop, _ in pages.tolist():
+        batches.append(pa.ipc.read_record_batch(buffer[middle - first : stop - first], schema))
+        at = start - first + 4
+        frames.append(view[at : at + int.from_bytes(view[at - 4 : at], "little")])
+    counts = list(map(len, batches))
+    planes = np.frombuffer(_ZSTD.decompress(b"".join(frames), 16 * sum(counts)), np.int64)
+    both = np.frombuffer(_scattered.join_planes(planes, pages["low"], np.array(counts)), np.int64)
+    return Entries(both[: sum(counts)], both[sum(counts) :], pa.concat_batches(batches)), counts

@@ -14,7 +14,7 @@ import hedgerow
 from hedgerow.engine.coordination import lease
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.segments import Segments
-from hedgerow.engine.reading import bundler, reads
+from hedgerow.engine.reading import bundler, reads, selection
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.engine.reading.views import View
 from hedgerow.folder.opening import open_folder
@@ -395,3 +395,40 @@ def test_the_cursor_is_saved_while_merges_keep_a_round_going(tmp_path, scattered
     before_each(monkeypatch, Bundler, "_merge", note)
     listing = bundle(tmp_path)
     assert cursors[-1] and records.decode(cursors[-1].value, type=int) == listing.upto + 1
+
+
+def test_dense_keys_ask_the_index_only_about_the_rows_that_are_left(tmp_path, monkeypatch):
+    store, asked, find = hedgerow.connect(str(tmp_path)), [], selection.find_keys
+    main, wanted, groups = load(store, "main"), np.full(ROWS, -1), parts(5, 100, 600)
+
+    async def spy(engine, version, schema, rows):
+        asked.append(len(rows) * ("p/k" in schema.names))
+        return await find(engine, version, schema, rows)
+
+    async def read(commit):
+        view = await View.at(engine := await open_folder(tmp_path), commit)
+        return await reads.read(engine, view, await reads.pieces(engine, view, 0, ROWS), ["p/k"])
+
+    def rows_asked(ref, wanted):
+        bundle(tmp_path)
+        asked.clear()
+        assert asyncio.run(read(store.snapshot(ref).id)) == expected(wanted).select(["p/k"])
+        return sum(asked)
+
+    monkeypatch.setattr(selection, "find_keys", spy)
+    scatter(main, groups[:80], wanted)
+    assert rows_asked("main", wanted) == 20 * 600
+    store.pin("main", "early")
+    early, other = wanted.copy(), wanted.copy()
+    scatter(main, groups[80:], wanted)
+    assert rows_asked("main", wanted) == 0
+    scatter(store.create_branch("other", "early"), groups[70:90, :50], other, 7, replace=True)
+    assert (rows_asked("main", wanted), rows_asked("early", early)) == (0, 20 * 600)
+    assert rows_asked("other", other) == 30 * 600
+    store.merge("other", "main", "source")
+    main.detach("p", ids=IDS.take(groups[3, :9]))
+    wanted[groups[70:90, :50]] += 7
+    wanted[groups[3, :9]] = -1
+    assert rows_asked("main", wanted) == 21 * 600
+    store.pin("main", "most", where="id >= '000100'")
+    rows_asked("most", wanted[100:])

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -23,7 +23,7 @@ from hedgerow.format.bundle import (
     decode_pages,
     pages_span,
 )
-from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Mask
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import Cache, map_eagerly
@@ -56,24 +56,54 @@ class Bundles:
         stored = runs.expanded(len(within))
         present = np.flatnonzero(stored != 0)
         found = await self._near(producer, within.addresses[present], types)
-        if count := sum(len(each.rows) for each in found):
-            held = (np.concatenate([each[column] for each in found]) for column in (0, 1))
-            picked = _scattered.pick(within.words, within.masks, within.before, stored, *held)
-            sources = np.frombuffer(picked, np.int64)[present]
-        else:
-            sources = np.full(len(present), -1)
+        return await self._completed(found, _pick(within, _addresses(found), stored), stored, types)
+
+    async def standing(
+        self,
+        producer: str,
+        within: RowSet,
+        types: Types,
+        stand: Callable[[I64], Awaitable[Mask]],
+        find: Callable[[RowSet], Awaitable[Sequence[tuple[str, Types, Runs]]]],
+    ) -> dict[str, pa.Array]:
+        """These rows' values. It must `find` only those that no bundle has from a segment whose values all `stand`."""
+        found, columns = await self._near(producer, within.addresses, types), dict[str, pa.Array]()
+        entered, unsure, doubted = _addresses(found), NO_SEGMENTS, []
+        if not (await stand(np.frombuffer(_scattered.numbers_in(entered), np.int64))).all():
+            rows, numbers = map(np.concatenate, zip(*entered, strict=True))
+            unsure = np.flatnonzero(~await stand(numbers))
+            doubted = [(rows[unsure], numbers[unsure])]
+        picked = _scattered.pick_any(within.words, within.masks, within.before, entered, unsure)
+        if (sources := np.frombuffer(picked, np.int64)).min() >= 0:
+            return await self._completed(found, sources, NO_SEGMENTS, types)
         left = np.flatnonzero(sources < 0)
+        for _, some, runs in await find(rest := RowSet.of(within.addresses[left])):
+            stored, own = np.zeros(len(within), np.int64), sources.copy()
+            stored[left] = runs.expanded(len(left))
+            own[left] = np.append(unsure, -1)[_pick(rest, doubted, stored[left])]
+            columns |= await self._completed(found, own, stored, some)
+        return columns
+
+    async def _completed(
+        self, found: list[Entries], sources: I64, stored: I64, types: Types
+    ) -> dict[str, pa.Array]:
+        """Each row has the entry `sources`, or with -1 there, what is `stored`."""
+        left, held = np.flatnonzero(sources < 0), sum(len(each.rows) for each in found)
+        has_gaps = len(left) > len(left := left[stored[left] != 0])
         if len(left) > _FEW_RUNS:
             self.on_miss()
-        rest = await self._segments.take(stored[present[left]], types)
-        sources[left] = np.arange(count, count + len(left))
-        picks = Runs(present, sources, np.ones(len(present), np.int64))
-        columns = {}
+        rest, columns = await self._segments.take(stored[left], types), {}
+        sources[left] = np.arange(held, held + len(left))
         for key, type in types.items():
             joined = pa.concat_arrays([*(_as(each.values[key], type) for each in found), rest[key]])
-            columns[key] = values.assemble(
-                type, [(0, len(joined), values.as_page(joined))], picks, len(within)
-            )
+            if pa.types.is_primitive(type) and not has_gaps:  # Arrow is several times quicker at this.
+                columns[key] = values.canonical(joined.take(sources))
+            else:
+                present = np.flatnonzero(sources >= 0)
+                picks = Runs(present, sources[present], np.ones(len(present), np.int64))
+                columns[key] = values.assemble(
+                    type, [(0, len(joined), values.as_page(joined))], picks, len(sources)
+                )
         return columns
 
     async def directory(self, part: Part) -> Directory:
@@ -83,8 +113,8 @@ class Bundles:
 
         return await self._directories.load(part.object, fetch)
 
-    async def pages(self, bundle: Bundle, part: Part, pages: Directory) -> list[Entries]:
-        """Read consecutive pages."""
+    async def pages(self, bundle: Bundle, part: Part, pages: Directory) -> tuple[Entries, list[int]]:
+        """Read consecutive pages. Also gives how many entries each has."""
         span = pages_span(pages)._replace(object_bytes=part.directory_offset + part.pages * PAGE.itemsize)
         data = await self._objects.get(part.object, span)
         return decode_pages(_schema(bundle.schema), pages, data)
@@ -118,14 +148,12 @@ class Bundles:
         holding = rows.searchsorted(directory["low"]) < rows.searchsorted(directory["high"], "right")
         pages = {page: self._pages.get((part.object, page)) for page in np.flatnonzero(holding).tolist()}
         for run in _consecutive([page for page, entries in pages.items() if entries is None]):
-            pages.update(
-                zip(run, await self.pages(bundle, part, directory[run.start : run.stop]), strict=True)
-            )
+            entries, counts = await self.pages(bundle, part, directory[run.start : run.stop])
+            pages[run[0]], size = entries, len(entries.rows)
             # A scan has used up the pages between the ends.
-            for page in run[0], run[-1]:
-                if entries := pages[page]:
-                    owned = Entries.join([entries])
-                    self._pages.put((part.object, page), owned, 2 * owned.rows.nbytes + owned.values.nbytes)
+            for page, ends in (run[0], (0, counts[0])), (run[-1], (size - counts[-1], size)):
+                owned = Entries.join([entries.slice(*ends)])
+                self._pages.put((part.object, page), owned, 2 * owned.rows.nbytes + owned.values.nbytes)
         return [entries for entries in pages.values() if entries]
 
     async def _list(self, producer: str) -> BundleList:
@@ -138,6 +166,14 @@ class Bundles:
             return listing, 1000 + 400 * len(listing.objects)
 
         return await self._lists.load(_list_key(producer), fetch)
+
+
+def _addresses(found: list[Entries]) -> list[tuple[I64, I64]]:
+    return [each[:2] for each in found]
+
+
+def _pick(within: RowSet, found: list[tuple[I64, I64]], stored: I64) -> I64:
+    return np.frombuffer(_scattered.pick(within.words, within.masks, within.before, found, stored), np.int64)
 
 
 def _list_key(producer: str) -> tuple[str, float]:

@@ -293,7 +293,7 @@ class Bundler:
             directory = await self._engine.bundles.directory(part)
             for start in range(0, part.pages, _READ_PAGES):
                 pages = directory[start : start + _READ_PAGES]
-                yield Entries.join(await self._engine.bundles.pages(bundle, part, pages))
+                yield (await self._engine.bundles.pages(bundle, part, pages))[0]
 
     async def _store(self, producer: str, entries: list[Entries]) -> Part:
         """Each part is listed at once, so that a long merge keeps no epoch from closing."""

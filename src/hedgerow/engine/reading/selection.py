@@ -54,12 +54,17 @@ def row_types(schema: pa.Schema) -> Types:
     }
 
 
-async def find_keys(engine: Engine, version: Version, schema: pa.Schema, rows: RowSet) -> list[Keys]:
+def by_producer(schema: pa.Schema) -> dict[str, dict[str, pa.DataType]]:
     producers: dict[str, dict[str, pa.DataType]] = {}
     for name, type in zip(schema.names, schema.types, strict=True):
         if is_key_column(name):
             producer, key = producer_and_key(name)
             producers.setdefault(producer, {})[key] = type
+    return producers
+
+
+async def find_keys(engine: Engine, version: Version, schema: pa.Schema, rows: RowSet) -> list[Keys]:
+    producers = by_producer(schema)
 
     async def find(names: list[str]) -> list[Keys]:
         matched = await lookup.probe_each(engine, version, [rows.claims(producer) for producer in names])
