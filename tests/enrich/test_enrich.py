@@ -171,6 +171,12 @@ def test_batches_are_bounded_in_bytes(store, n):
     assert store.snapshot(n.main).scan(["p/y"]).read_all()["p/y"].to_pylist() == list(range(20))
 
 
+def test_a_bound_in_bytes_that_batches_do_not_reach_shortens_none(store, n):
+    store.create_branch(n.main).import_rows({"id": ids(40), "x": range(40), "payload": [bytes(100_000)] * 40})
+    store.enrich(n.main, "p", ["y"], spy := Spy(double), batch_size=4, batch_bytes=1_050_000)
+    assert [len(rows) for rows in spy.batches] == [4] * 10
+
+
 @pytest.mark.parametrize("bad", [ids(1, 0), ids(600)[5::50], ids(200, 0)], ids=["first", "spread", "stretch"])
 def test_bad_samples_are_isolated_listed_and_tried_by_the_next_run(store, n, bad):
     load(store, n.main, 600)

@@ -282,7 +282,7 @@ class _Worker:
                 gaps, skipped = gaps + more, skipped + unready
         addresses, sizes = np.hstack(parts)
         lot = order.batch_size * max(1, _CHUNK_ROWS // order.batch_size)
-        todo = list(map(Samples.of, _cut(addresses, sizes, lot, order.batch_bytes)))
+        todo = list(map(Samples.of, _cut(addresses, sizes, lot, order.batch_bytes, order.batch_size)))
         return Done(survey.id, todo, gaps, skipped=skipped)
 
     def _survey_stale(self, survey: Survey) -> Done:
@@ -490,11 +490,16 @@ def _was_busy_since(wall: float, cpu: float) -> bool:
     return time.thread_time() - cpu > max(sys.getswitchinterval(), (time.monotonic() - wall) / 3)
 
 
-def _cut(addresses: I64, sizes: I64, max_rows: int, max_bytes: int) -> Iterator[I64]:
-    """Divide addresses into lots within both limits. A sample over `max_bytes` goes alone."""
+def _cut(addresses: I64, sizes: I64, max_rows: int, max_bytes: int, batch_size: int) -> Iterator[I64]:
+    """Divide addresses into lots within both limits. A sample over `max_bytes` goes alone.
+
+    A lot of several batches has only whole ones, since `fn` would finish a short one before the last was committed.
+    """
     ends, start = np.cumsum(sizes), 0
     while start < len(addresses):
         fitting = int(np.searchsorted(ends, ends[start] - sizes[start] + max_bytes, "right"))
         stop = min(max(fitting, start + 1), start + max_rows)
+        if stop - start > batch_size and stop < len(addresses):
+            stop -= (stop - start) % batch_size
         yield addresses[start:stop]
         start = stop
