@@ -52,8 +52,4 @@ Four such workers took 8.4 and 11.4 s, against 5.3 and 6.6 without overlap. So a
 A death may repeat only two batches, so one commit is in flight at most. `fn` still waits if a commit takes longer than it does.
 That seems to have been so on our busy disk, with batches of 64 and a sleep of 32 ms for `fn`: in one run of 3 s its idle time fell only from 52% to 31%, and the median gap from 32 to 13 ms. The aim was 1%. The folder's rule was not timed on a quiet machine.
 
-## Left
-
-- A dead holder's ranges go through the ordinary reader and `blobs`, one search for each clip.
-- Ranks share no plans, and a rank of 256 still reads a page for nearly every row of a large pin. That was not measured again.
-- Cold disks and separate machines were not measured. A holder asks the kernel for all the ranges of a request before it reads the first.
+[What a clip costs](what-a-clip-costs.md) has the next steps, and the figures of a quiet machine.

@@ -1,0 +1,58 @@
+# What a clip costs, on its way out and in
+
+**Problem.** [Reading from holders](reading-from-holders.md) had been timed only on busy cores, where it missed most of its floors. [The benchmarks](../docs/reference/benchmarks.md#audio) have today's figures.
+Those below are CPU seconds a GB on a busy Xeon with OpenSSL 3.0, unless said. Equal runs there differed by up to a half.
+
+## Roofline
+
+| at one end | s a GB |
+| --- | --- |
+| Loopback TCP, in writes of 1 MiB | 0.14 to 0.24 |
+| With TLS through aiofastnet, one packet for each record | 0.85 to 0.89 |
+| The same, corked | 0.74 to 0.85 |
+| The same, corked, with AES-128 | 0.61 to 0.80 |
+| nginx with TLS, with its reads of files | 0.65 to 1.1 |
+
+A front took 1.8 to 2.1: the kernel a third, Python a quarter, the cipher a fifth, and copies a tenth. No function of its Python had over 3%.
+
+## Kept
+
+| change | why | its own gain |
+| --- | --- | --- |
+| A few batches' clips are fetched together, up to 4 MiB a holder and 36 in all | On 13 nodes a batch of 64 was 13 requests of five clips. | With the next row, a front went from 2.07 to 1.93. The two were not timed apart. |
+| A front corks large answers | Each record was a packet. | 0.06 at the server and 0.10 at the client, in the test above. |
+| ChaCha20, if both ends find it quicker | It [is](a-writes-bytes.md) on some EPYCs. A client lists it first, and `SSL_OP_PRIORITIZE_CHACHA` lets a front grant that. | None on the Xeon, where AES stays. Not timed alone. |
+| A holder is left after 0.1 s of silence, if others answered meanwhile | It took 0.4 s. It must also be four times the usual wait, and happens once in 10 s at most, since decoding adds to an overload. | With a node stopped for 3 s, the longest wait for a batch was 235 and 281 ms, against 95 and 184 without. |
+| Sizes of a large pin's rows come from their headers' totals | Each row of a batch lies in another segment, and a dozen NumPy calls for each were a tenth of a front. | Within the noise: 247 to 265 µs a row before, and 256 after. |
+| The tree's leaves are fetched side by side | A first batch of 800 million rows took 1 s, and opened its leaves in turn. | Not measured at that size. |
+| `enrich` cuts its lots into whole batches | A lot of 64 MiB ended in a short batch, which `fn` finished before the last was committed. There were 2,015 batches for 1,875. | Before it, `fn` idled for 6.3% of a minute. |
+| An import hashes in threads | One thread made three passes of BLAKE3. | A folder went from 336 to 422 MB/s. A cluster gained nothing, nor did it from eight parts at once. |
+
+We leave a late holder, and do not race it, so that two connections never write to one buffer.
+
+## Not kept
+
+**A quicker cipher than the system's.** The OpenSSL 4.1 inside `cryptography` takes 0.10 for AES-256, against 0.39. There are three ways to it, and each would save 0.3 to 0.5 at each end.
+
+| way | s a GB, without the socket | why not |
+| --- | --- | --- |
+| Its libssl, on memory buffers | 0.27 to 0.38 | The bindings are private, and it needs a second transport and a second check of the host's name. |
+| TLS 1.3's records by its public `AESGCM`, with keys from the key log | 0.22 to 0.26 | A record layer of our own. |
+| Frames of 128 KiB beside TLS | 0.10 | It is not TLS, which the manual promises. |
+
+A Python with a recent OpenSSL gets that cipher with no code of ours. An earlier prototype gained a quarter from OpenSSL 3.6.
+
+**A leaner way round a dead holder.** A fifth of the bytes then cross two more links. On a quiet EPYC that costs 0.65 at the least, on top of 3.1, so with all on the same cores 0.8 of the rate is the roofline itself.
+It costs 2.8. The rest is Python, spread over a search for each range and a holder's look-ups, of which none has a tenth. We estimated 0.6 to 0.7 of the rate for a second, direct decoder, and did not build it.
+
+**A folder's engine takes the chunks from its caller's memory** (`experiments/chunks_at_hand.patch`). That spares a copy, a pass of BLAKE3, and a request for each part: 2.4 to 3.2 against 4.1 to 4.5.
+It is the next step for imports into a folder. But it stores bytes that were not hashed again, and no longer renews the upload's lease, and neither has been tested.
+
+**A front keeps each window's rows for all ranks.** It would pay only while fronts are few: a block of 64 rows is spread over all of them. With their clips, rows already cost under twice what they do on a small pin.
+Without clips they cost 7 to 18 times as much, since a small pin's now take 9 µs.
+
+## Left
+
+- Imports into five nodes cost the servers 14 s a GB, as in 0.8.0. The journal, the index and the keeper take 2 to 3 of those, for work by the part.
+- Reads from a bucket still pass through a front, one request for each clip.
+- Cycles' p99 beside such readers, and separate machines, were not measured.
