@@ -40,6 +40,12 @@ class Permit(msgspec.Struct, frozen=True):
     target: str | None
     if_protected: IfProtected
     producers: tuple[str, ...] = ()
+    no_room: str = ""
+    """Why it may store nothing. A replay stores nothing, and goes on."""
+
+    def require_room(self) -> None:
+        if self.no_room:
+            raise Unauthorized(self.no_room)
 
     def allows(self, is_protected: bool, effect: Effect) -> bool:
         return not (is_protected and self._broken_rule(effect))
@@ -71,6 +77,8 @@ class Caller(msgspec.Struct, frozen=True):
     expires: datetime | None = None
     producers: tuple[str, ...] = ()
     """Patterns of its own producers. With none, it may write under any, and none is its own."""
+    quota: int | None = None
+    used_bytes: int = 0
 
     def require_valid(self, now: datetime) -> None:
         if self.expires and now >= self.expires:
@@ -93,7 +101,11 @@ class Caller(msgspec.Struct, frozen=True):
         if rule := _not_its_producer(self.token, self.producers, request.writes_under):
             raise Unauthorized(rule)
         may_replace = request.if_protected == "may add" and (self.can_replace or self.access == "admin")
-        return Permit(self.token, target, "allowed" if may_replace else request.if_protected, self.producers)
+        if_protected = "allowed" if may_replace else request.if_protected
+        if self.quota is None or self.used_bytes <= self.quota or not request.takes_room:
+            return Permit(self.token, target, if_protected, self.producers)
+        used = f"has stored {self.used_bytes:,} bytes, and its quota is {self.quota:,}"
+        return Permit(self.token, target, if_protected, self.producers, f"the token {self.token!r} {used}")
 
     def _covers(self, target: str | None) -> bool:
         return not self.refs or (target is not None and _matches(target, self.refs))

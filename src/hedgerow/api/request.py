@@ -19,6 +19,8 @@ class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=Tru
     """Each request declares its own."""
     least_timeout: ClassVar[float] = 0
     """A client retries it for this many seconds, even if its own timeout is shorter."""
+    takes_room: ClassVar[bool] = False
+    """Whether it brings data, which a token over its quota may not."""
     since: ClassVar[str] = ""
     """The version of the cluster that it needs, if that is after 0.9.0. A property, if it depends on a field."""
 

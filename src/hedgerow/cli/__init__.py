@@ -38,6 +38,7 @@ COMMANDS = {
     "export": ("corpus:export", "Write a snapshot as Parquet, WebDataset, Lhotse or NeMo."),
     "enrich": ("enrich:enrich", "Compute the keys that samples are missing."),
     "status": ("status:status", "Show the nodes, each key's coverage and the runs under way."),
+    "du": ("du:du", "Show whose the disk is, by token, producer or ref."),
     "gc": ("gc:gc", "Free all that no branch or pin holds."),
     "check": ("check:check", "Verify every copy of all that is held."),
     "accept-refs": ("accept:accept_refs", "Go on from refs that have gone back in time."),

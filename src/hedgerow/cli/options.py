@@ -7,6 +7,7 @@ import os
 import re
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ Callback = Callable[..., Any]
 
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 UNIT_SECONDS = {"w": 604_800, "d": 86_400, "h": 3_600, "m": 60, "s": 1}
+_SIZE = re.compile(r"([0-9]{1,19}(?:\.[0-9]{1,9})?) ?(?:([KMGTP])(I)?)?B")
 _AGE = re.compile(r"[0-9]{1,8}[wdhms]")
 
 
@@ -29,6 +31,17 @@ def parse_age(_: click.Context, __: click.Parameter, text: str | None) -> timede
     if not _AGE.fullmatch(text):
         raise click.BadParameter("give a whole number and one of s, m, h, d and w, such as 36h")
     return timedelta(seconds=int(text[:-1]) * UNIT_SECONDS[text[-1]])
+
+
+def parse_size(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
+    if text is None:
+        return None
+    if not (found := _SIZE.fullmatch(text.upper())):
+        raise click.BadParameter("give a number and a unit, such as 500GB or 1.5TiB")
+    size_bytes = int(Fraction(found[1]) * (1024 if found[3] else 1000) ** " KMGTP".index(found[2] or " "))
+    if size_bytes > 2**62:
+        raise click.BadParameter("that is more than any store holds")
+    return size_bytes
 
 
 def parse_time(ctx: click.Context, parameter: click.Parameter, text: str | None) -> datetime | None:

@@ -64,6 +64,11 @@ def describe(value: object, width: int | None = None) -> str:
     return text if width is None or len(text) <= width else f"{text[:width]}..."
 
 
+def describe_size(size_bytes: int) -> str:
+    power = min((len(str(size_bytes)) - 1) // 3, 5)
+    return f"{size_bytes / 1000**power:,.2f} {' kMGTP'[power]}B" if power else f"{size_bytes} B"
+
+
 def counts_of(result: object) -> dict[str, int]:
     """Those of a commit or a report. The rarer two are left out while they are 0."""
     counts = {name: getattr(result, name, 0) for name in ("added", "unchanged", "removed", "suppressed")}

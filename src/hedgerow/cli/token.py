@@ -10,8 +10,8 @@ import click
 
 from hedgerow import InvalidInput, Store
 from hedgerow.api.request import Access
-from hedgerow.cli.options import json_option, parse_age, store_option
-from hedgerow.cli.output import echo_json, echo_result, echo_table, exact, exact_time
+from hedgerow.cli.options import json_option, parse_age, parse_size, store_option
+from hedgerow.cli.output import describe_size, echo_json, echo_result, echo_table, exact, exact_time
 from hedgerow.client.session import Session
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token, digest_of
 
@@ -37,7 +37,7 @@ class _TakesPatterns(click.Command):
 @click.option(
     "--access",
     type=click.Choice(["read", "write", "admin"]),
-    help="Default: read, or write with --producers.",
+    help="Default: read, or write with --producers or --quota.",
 )
 @click.option(
     "--refs", multiple=True, metavar="PATTERN...", help="It may change only these, such as 'asr/*' main."
@@ -49,6 +49,7 @@ class _TakesPatterns(click.Command):
     help="It may write only these producers' values, such as 'asr-*', and may replace them on protected branches.",
 )
 @click.option("--expires", callback=parse_age, metavar="AGE", help="How long it lasts, such as 12h or 30d.")
+@click.option("--quota", callback=parse_size, metavar="SIZE", help="The most that it may store, such as 5TB.")
 @click.option("--can-replace", is_flag=True, help="It may replace and remove things on protected branches.")
 @store_option
 @json_option
@@ -59,16 +60,17 @@ def create(
     refs: tuple[str, ...],
     producers: tuple[str, ...],
     expires: timedelta | None,
+    quota: int | None,
     can_replace: bool,
     as_json: bool,
 ) -> None:
     """Make a token called NAME, and print it. It cannot be shown again."""
     cluster, secret = _cluster(store), secrets.token_hex(32)
-    access = access or ("write" if producers else "read")
+    access = access or ("write" if producers or quota is not None else "read")
     lifetime = None if expires is None else expires.total_seconds()
     revision = cluster.call(GetTokenRevision(name))
     cluster.call(
-        CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime, producers)
+        CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime, producers, quota)
     )
     echo_result(as_json, {"name": name, "access": access, "token": secret}, secret)
 
@@ -80,7 +82,7 @@ def list_(store: Store, as_json: bool) -> None:
     """List the tokens that are not revoked, other than the one in the cluster's secrets folder."""
     tokens = _cluster(store).call(ListTokens())
     if as_json:
-        fields = "created", "expires", "refs", "producers", "can_replace"
+        fields = "created", "expires", "refs", "producers", "can_replace", "quota"
         echo_json(
             [{"name": it.name, "access": it.allows} | {f: getattr(it, f) for f in fields} for it in tokens]
         )
@@ -91,7 +93,9 @@ def list_(store: Store, as_json: bool) -> None:
 def _row(it: Token) -> tuple[str, ...]:
     return (
         exact(it.name),
-        it.allows + (", can replace" if it.can_replace else ""),
+        it.allows
+        + (", can replace" if it.can_replace else "")
+        + ("" if it.quota is None else f", up to {describe_size(it.quota)}"),
         exact_time(it.created),
         exact_time(it.expires) if it.expires else "never",
         shlex.join(it.refs) or "(no limit)",

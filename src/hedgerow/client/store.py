@@ -354,6 +354,12 @@ class Store:
         """The state of the nodes. An embedded store has none."""
         return self.session.call(messages.Status()) if self.session.is_remote else {"nodes": []}
 
+    def usage(self, by: Literal["token", "producer", "ref"] = "token") -> pa.Table:
+        """The `name` and `bytes`, before coding, of what each has stored or, for a ref, shows. The largest is first."""
+        from hedgerow.client.admin.usage import usage
+
+        return usage(self.session, by)
+
     def gc(self) -> Collected:
         """Free all that no branch or pin holds, now. It waits to the end, however long that takes."""
         return self._await(messages.Collect(self.session.call(messages.GetEpoch())))

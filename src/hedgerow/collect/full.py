@@ -18,12 +18,12 @@ from hedgerow.collect import (
     epochs,
     holds,
     keys,
-    logparts,
     mark,
     parts,
     replaced,
     sparing,
     untidy,
+    usage,
 )
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.counts import Counts, Miscounted
@@ -198,7 +198,7 @@ class _Collection:
         async with untidy.meanwhile(self._refs, names):
             await compaction.drop_rows(self._engine, garbage.segments)
             await tally.release(garbage)
-            await logparts.erase(self._engine, sorted(garbage.segments))
+            await usage.erase(self._engine, sorted(garbage.segments))
             await replaced.make_room(self._engine, self._objects)
             self._freed += await deletion.delete(self._engine, names)
         self._freed += await delete_retired(self._engine, start.epoch)

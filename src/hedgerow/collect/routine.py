@@ -23,6 +23,7 @@ from hedgerow.collect import (
     logparts,
     replaced,
     shelving,
+    usage,
 )
 from hedgerow.collect.archive import Archiver, move_packs
 from hedgerow.collect.ledger import Ledger
@@ -164,6 +165,7 @@ class Collector:
             self._move_packs,
             self._settle_merges,
             self._release,
+            self._count,
         )
         self._begin(*chores if self._is_running else ())
         tasks = [spawn(chore()) for chore in (archiver.evict, *(() if self._is_running else chores))]
@@ -172,6 +174,9 @@ class Collector:
         seconds = time.monotonic() - began
         level = logging.INFO if seconds > self._interval else logging.DEBUG
         logger.log(level, "swept to epoch %d in %.1f s", self._swept.epoch, seconds)
+
+    async def _count(self) -> None:
+        await usage.count(self._engine)
 
     async def park(self) -> None:
         with _logging_failure():

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
-from hedgerow.collect import deletion, epochs, keys, ledger, logparts, sparing
+from hedgerow.collect import deletion, epochs, keys, ledger, logparts, sparing, usage
 from hedgerow.collect.names import Names
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
@@ -56,7 +56,7 @@ async def record_ledgers(
     dead, starts = await _mark_segments(engine, swept.log, closed, written, others)
     if (await keys.load(refs, keys.SWEPT, swept))[1] != revision:
         raise keys.Overtaken  # Op records may have left during the scan, so the mark may be incomplete.
-    await logparts.erase(engine, dead)
+    await usage.erase(engine, dead)
     for epoch in closed:
         published = Ledger(epoch, packs.hashes(epoch), others.hashes(epoch))
         guards, changes = await ledger.prepare(engine, published)

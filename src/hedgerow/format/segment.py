@@ -74,8 +74,9 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     origin: int = 0
     """For a part that was written again with fewer chunks, the number of the first."""
     nonce: bytes = b""
+    """For a part, its random bytes. With its chunks and token, they give the same object again."""
     token: str = ""
-    """For a part, its random bytes and its sender. With its chunks, they give the same object again."""
+    """The name of the token that stored it. Before format 6, only a part has one."""
     is_derived: bool = False
     """Whether its header has a derivation."""
     has_links: bool = False

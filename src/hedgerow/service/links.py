@@ -67,6 +67,7 @@ class ListAllUnread(Request[tuple[int, int]], frozen=True):
 class Absorb(Request[None], frozen=True):
     """Its data has each "link" and its "payload". It can be repeated."""
 
+    takes_room = True
     cost = Cost("write", DATA_BYTES)
 
     @property

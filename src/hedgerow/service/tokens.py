@@ -8,7 +8,7 @@ import msgspec
 
 from hedgerow.api.access import Caller
 from hedgerow.api.costs import NAMES_BYTES, Cost
-from hedgerow.api.request import Access, Request
+from hedgerow.api.request import Access, Position, Request
 from hedgerow.format.records import TOKEN
 
 T = TypeVar("T")
@@ -31,22 +31,24 @@ class Token(msgspec.Struct, frozen=True):
     can_replace: bool = False
     expires: datetime | None = None
     producers: tuple[str, ...] = ()
+    quota: int | None = None
 
-    def caller(self) -> Caller:
-        return Caller(self.name, self.allows, self.refs, self.can_replace, self.expires, self.producers)
+    def caller(self, used_bytes: int) -> Caller:
+        rights = self.allows, self.refs, self.can_replace, self.expires, self.producers
+        return Caller(self.name, *rights, self.quota, used_bytes)
 
 
 def digest_of(token: str) -> bytes:
     return sha256(token.encode(errors="replace")).digest()
 
 
-class _ForAdmins(Request[T], frozen=True):
+class ForAdmins(Request[T], frozen=True):
     @property
     def access(self) -> Access:
         return "admin"
 
 
-class GetTokenRevision(_ForAdmins[int], frozen=True):
+class GetTokenRevision(ForAdmins[int], frozen=True):
     """Where a name stands. A change applies only there, so a copy of it that comes late does nothing."""
 
     answer = int
@@ -54,7 +56,7 @@ class GetTokenRevision(_ForAdmins[int], frozen=True):
     name: str
 
 
-class CreateToken(_ForAdmins[None], frozen=True):
+class CreateToken(ForAdmins[None], frozen=True):
     cost = Cost("ref", NAMES_BYTES)
     name: str
     revision: int
@@ -64,14 +66,15 @@ class CreateToken(_ForAdmins[None], frozen=True):
     can_replace: bool = False
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=_CENTURY_SECONDS)] | None = None
     producers: _Patterns = ()
+    quota: Position | None = None
 
 
-class RevokeToken(_ForAdmins[None], frozen=True):
+class RevokeToken(ForAdmins[None], frozen=True):
     cost = Cost("ref", NAMES_BYTES)
     name: str
     revision: int
 
 
-class ListTokens(_ForAdmins[list[Token]], frozen=True):
+class ListTokens(ForAdmins[list[Token]], frozen=True):
     answer = list[Token]
     cost = Cost("ref", NAMES_BYTES)

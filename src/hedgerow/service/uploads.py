@@ -38,6 +38,7 @@ class HoldUpload(_ForBranch, frozen=True):
 class PutPart(_ForBranch, frozen=True):
     """Its data is one column of chunks."""
 
+    takes_room = True
     cost = Cost("upload", LISTS_BYTES)
 
 

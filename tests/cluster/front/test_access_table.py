@@ -20,7 +20,7 @@ from hedgerow.enrich import protocol
 from hedgerow.filters import parse
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
-from hedgerow.service import changes, handlers, links, messages, questions, registry, tokens, uploads  # noqa: F401
+from hedgerow.service import changes, handlers, links, messages, questions, registry, tokens, uploads, usage  # noqa: F401
 from hedgerow.service.messages import Operation
 
 KINDS = {
@@ -259,6 +259,8 @@ CHANGES = {
 }
 # These change no ref, so one try with each token does.
 OF_THE_STORE = [
+    usage.GetUsage("token"),
+    usage.MeasureRefs("~"),
     links.NamePlace("lab", "no place", 0),
     messages.Collect(-1),
     messages.AcceptRefs(),

@@ -10,7 +10,7 @@ from time import monotonic
 from hedgerow.api.access import Caller
 from hedgerow.cluster.journal.vigil import Vigil
 from hedgerow.errors import Unauthorized
-from hedgerow.service.handlers.tokens import unrevoked_tokens
+from hedgerow.service.handlers.tokens import callers
 from hedgerow.service.tokens import FIRST_ADMIN, digest_of
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
@@ -59,5 +59,5 @@ class Tokens:
     async def _read(self) -> None:
         await asyncio.sleep(max(0, self._last_try + _BETWEEN_READS_SECONDS - monotonic()))
         began = self._last_try = monotonic()
-        self._valid = {token.digest: token.caller() for token in await unrevoked_tokens(self._refs())}
+        self._valid = await callers(self._refs())
         self._as_of = began

@@ -70,6 +70,7 @@ from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
+from hedgerow.service.handlers.usage import meter
 from hedgerow.storage.objects import is_intact
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
@@ -221,7 +222,9 @@ async def run_keeper(
         # Before an epoch passes, which would hide that the refs have gone back in time.
         await when_available(partial(stamp, engine.refs, engine.objects, engine.store))
         await asyncio.gather(
-            Collector(engine, name=me.id).run(rank), stamp_forever(len(live.nodes), engine, rank)
+            Collector(engine, name=me.id).run(rank),
+            meter(engine, rank),
+            stamp_forever(len(live.nodes), engine, rank),
         )
 
     def slack(producer: str) -> int:

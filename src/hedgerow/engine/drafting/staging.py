@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.engine.core import Engine
@@ -46,6 +47,8 @@ async def stage(
     segment, data, packed = await offload(
         size_bytes, segments.encode, *args, engine.objects, made_at, derivation
     )
+    if token := attempt.intent.permit.token:
+        segment = replace(segment, token=token)
     engine.index.announce(segment, packed)
     await engine.objects.put(segment.object, data)
     del data, packed

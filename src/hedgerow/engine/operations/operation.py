@@ -289,6 +289,7 @@ async def _attempts_on_reads(
 
 
 def _require_permit(intent: Intent, entries: Mapping[str, Entry | None]) -> None:
+    intent.permit.require_room()
     if (target := ref_in(entries.get(intent.permit.target or ""))) and target.protected:
         intent.permit.require(True)
 

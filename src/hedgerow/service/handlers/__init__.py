@@ -11,6 +11,7 @@ from hedgerow.service.handlers import (
     questions,
     reading,
     tokens,
+    usage,
 )
 
 __all__ = [
@@ -24,4 +25,5 @@ __all__ = [
     "questions",
     "reading",
     "tokens",
+    "usage",
 ]

@@ -78,6 +78,7 @@ async def list_all_unread(engine: Engine, request: links.ListAllUnread) -> tuple
 
 @handler
 async def absorb(engine: Engine, permit: Permit, request: links.Absorb, data: pa.Table) -> None:
+    permit.require_room()
     wanted = [Link.decode(each).encode() for each in (await _whole(data, "link", pa.binary())).to_pylist()]
     await absorbing.absorb(engine, permit.token, wanted, await _whole(data, "payload", pa.binary()))
 

@@ -5,8 +5,11 @@ from datetime import timedelta
 from msgspec import structs
 
 from hedgerow.api import limits
+from hedgerow.api.access import Caller
+from hedgerow.collect import keys
 from hedgerow.engine.core import Engine
 from hedgerow.errors import AlreadyExists, InvalidInput, NotFound
+from hedgerow.format import usage
 from hedgerow.format.records import decode, encode
 from hedgerow.service.registry import handler
 from hedgerow.service.tokens import (
@@ -32,6 +35,8 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         raise AlreadyExists(f"{FIRST_ADMIN!r} is the name of the token in the cluster's secrets folder")
     if request.allows == "read" and (request.refs or request.can_replace):
         raise InvalidInput("--refs and --can-replace are about writing, so they need --access write or admin")
+    if request.allows == "read" and request.quota is not None:
+        raise InvalidInput("--quota is about writing, so it needs --access write or admin")
     if request.producers and request.allows != "write":
         raise InvalidInput("--producers needs --access write: a reader needs no limit, and an admin has none")
     for pattern in request.refs:
@@ -48,6 +53,7 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         can_replace=request.can_replace,
         expires=now + timedelta(seconds=request.lifetime_seconds) if request.lifetime_seconds else None,
         producers=request.producers,
+        quota=request.quota,
     )
     while True:
         existing, revision = await _read(engine.refs, request.name)
@@ -81,6 +87,14 @@ async def list_tokens(engine: Engine, request: ListTokens) -> list[Token]:
 async def unrevoked_tokens(refs: Refs) -> list[Token]:
     tokens = (decode(entry.value, type=Token) for _, entry in await scan_prefix(refs, PREFIX))
     return [token for token in tokens if not token.revoked]
+
+
+async def callers(refs: Refs) -> dict[bytes, Caller]:
+    """By the digests of their tokens."""
+    tokens, used = await unrevoked_tokens(refs), usage.Usage()
+    if any(token.quota is not None for token in tokens):
+        used, _ = await keys.load(refs, usage.KEY, used)
+    return {token.digest: token.caller(used.by_token.get(token.name, 0)) for token in tokens}
 
 
 async def _read(refs: Refs, name: str) -> tuple[Token | None, int]:
