@@ -16,6 +16,8 @@ from hedgerow.api.limits import ABSORBED, check_ref_name
 from hedgerow.api.request import Access, IfProtected, Request
 from hedgerow.errors import Unauthorized
 
+FRESH_SECONDS = 2.0
+"""A front trusts its list of tokens and restrictions for this long."""
 _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
 """The producer of the keys that an import attaches. Whoever may import needs it."""
@@ -42,6 +44,13 @@ class Permit(msgspec.Struct, frozen=True):
     producers: tuple[str, ...] = ()
     no_room: str = ""
     """Why it may store nothing. A replay stores nothing, and goes on."""
+
+    def require_within(self, prefix: str) -> None:
+        """Of a source that was made under this restricted prefix, or under none."""
+        if self.target is not None and not self.target.startswith(prefix):
+            raise Unauthorized(
+                f"what was made under {prefix!r} is restricted, and cannot go to {self.target!r}"
+            )
 
     def require_room(self) -> None:
         if self.no_room:
@@ -79,6 +88,16 @@ class Caller(msgspec.Struct, frozen=True):
     """Patterns of its own producers. With none, it may write under any, and none is its own."""
     quota: int | None = None
     used_bytes: int = 0
+    barred: tuple[str, ...] = ()
+    """The restricted prefixes that it may not read."""
+
+    def require_readable(self, name: str) -> None:
+        """For a ref's name, or the prefix under which something was made."""
+        if name.startswith(self.barred):
+            prefix = next(filter(name.startswith, self.barred))
+            raise Unauthorized(
+                f"{prefix!r} is restricted, and the token {self.token!r} was not made with --reads for it"
+            )
 
     def require_valid(self, now: datetime) -> None:
         if self.expires and now >= self.expires:
@@ -93,6 +112,8 @@ class Caller(msgspec.Struct, frozen=True):
         target = request.target
         if target == ABSORBED:
             check_ref_name(target)  # So only the store has a permit for it.
+        if self.barred and target is not None:
+            self.require_readable(target)
         if request.access != "read" and not self._covers(target):
             asked = "the whole store" if target is None else repr(target)
             raise Unauthorized(

@@ -43,6 +43,7 @@ COMMANDS = {
     "check": ("check:check", "Verify every copy of all that is held."),
     "accept-refs": ("accept:accept_refs", "Go on from refs that have gone back in time."),
     "token": ("token:token", "Create, list and revoke a cluster's tokens."),
+    "restrict": ("restrict:restrict", "Let only some tokens read the refs under a prefix."),
     "cluster": ("cluster:cluster", "Set up, start and stop a cluster."),
     "node": ("cluster:node", "Run one node of a cluster."),
     "bench": ("bench:bench", "Measure a store under the main job, checking every answer."),

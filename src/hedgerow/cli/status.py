@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from hedgerow import NotFound, Store
+from hedgerow import NotFound, Store, Unauthorized
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, echo_table, exact, safe
 
@@ -35,7 +35,7 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
     if not refs and cluster.get("spare_failures", 0) >= 0:
         trunks = list(islice(_trunks(store), _BRANCHES_SHOWN))
         for ref in dict.fromkeys([*trunks, *(run.trunk for run in runs)]):
-            with suppress(NotFound):  # It has been deleted since it was listed.
+            with suppress(NotFound, Unauthorized):  # It has been deleted since, or is restricted.
                 coverage[ref] = _coverage(store, ref)
     if as_json:
         echo_json({**cluster, "runs": runs, "coverage": coverage})

@@ -27,7 +27,7 @@ class _TakesPatterns(click.Command):
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
         spread: list[str] = []
         for word in args:
-            is_next = spread[-2:-1] in (["--refs"], ["--producers"]) and not word.startswith("-")
+            is_next = spread[-2:-1] in (["--refs"], ["--producers"], ["--reads"]) and not word.startswith("-")
             spread += [spread[-2], word] if is_next else [word]
         return super().parse_args(ctx, spread)
 
@@ -48,6 +48,9 @@ class _TakesPatterns(click.Command):
     metavar="PATTERN...",
     help="It may write only these producers' values, such as 'asr-*', and may replace them on protected branches.",
 )
+@click.option(
+    "--reads", multiple=True, metavar="PREFIX...", help="It has the right to these restricted prefixes."
+)
 @click.option("--expires", callback=parse_age, metavar="AGE", help="How long it lasts, such as 12h or 30d.")
 @click.option("--quota", callback=parse_size, metavar="SIZE", help="The most that it may store, such as 5TB.")
 @click.option("--can-replace", is_flag=True, help="It may replace and remove things on protected branches.")
@@ -59,6 +62,7 @@ def create(
     access: Access | None,
     refs: tuple[str, ...],
     producers: tuple[str, ...],
+    reads: tuple[str, ...],
     expires: timedelta | None,
     quota: int | None,
     can_replace: bool,
@@ -70,7 +74,9 @@ def create(
     lifetime = None if expires is None else expires.total_seconds()
     revision = cluster.call(GetTokenRevision(name))
     cluster.call(
-        CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime, producers, quota)
+        CreateToken(
+            name, revision, digest_of(secret), access, refs, can_replace, lifetime, producers, quota, reads
+        )
     )
     echo_result(as_json, {"name": name, "access": access, "token": secret}, secret)
 
@@ -82,12 +88,12 @@ def list_(store: Store, as_json: bool) -> None:
     """List the tokens that are not revoked, other than the one in the cluster's secrets folder."""
     tokens = _cluster(store).call(ListTokens())
     if as_json:
-        fields = "created", "expires", "refs", "producers", "can_replace", "quota"
+        fields = "created", "expires", "refs", "producers", "can_replace", "quota", "reads"
         echo_json(
             [{"name": it.name, "access": it.allows} | {f: getattr(it, f) for f in fields} for it in tokens]
         )
     else:
-        echo_table(["TOKEN", "ACCESS", "MADE", "EXPIRES", "REFS", "PRODUCERS"], map(_row, tokens))
+        echo_table(["TOKEN", "ACCESS", "MADE", "EXPIRES", "REFS", "PRODUCERS", "READS"], map(_row, tokens))
 
 
 def _row(it: Token) -> tuple[str, ...]:
@@ -100,6 +106,7 @@ def _row(it: Token) -> tuple[str, ...]:
         exact_time(it.expires) if it.expires else "never",
         shlex.join(it.refs) or "(no limit)",
         shlex.join(it.producers) or "(no limit)",
+        shlex.join(it.reads) or "-",
     )
 
 

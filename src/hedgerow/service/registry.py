@@ -15,6 +15,7 @@ from hedgerow.engine.reading import views
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
+from hedgerow.service.screening import screen
 from hedgerow.values import Data
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
@@ -50,6 +51,8 @@ async def serve(
         await filling.refuse(engine)
     if data is None and _DATA in wanted:
         raise InvalidInput(f"{type(request).__name__} needs Arrow data")
+    if caller.barred:
+        await screen(engine, caller, request)
     offered = engine, coordinator, caller, permit, request, data
     try:
         viewed = views.note_views()

@@ -1,4 +1,4 @@
-"""The requests that manage a cluster's tokens. Only a token's hash ever reaches the refs."""
+"""The requests that manage a cluster's tokens and restrictions. Only a token's hash ever reaches the refs."""
 
 from datetime import datetime
 from hashlib import sha256
@@ -32,10 +32,13 @@ class Token(msgspec.Struct, frozen=True):
     expires: datetime | None = None
     producers: tuple[str, ...] = ()
     quota: int | None = None
+    reads: tuple[str, ...] = ()
 
-    def caller(self, used_bytes: int) -> Caller:
+    def caller(self, used_bytes: int, restricted: tuple[str, ...]) -> Caller:
+        reads_all = self.allows == "admin" and not self.refs  # It could make itself any token.
+        barred = () if reads_all else tuple(each for each in restricted if not each.startswith(self.reads))
         rights = self.allows, self.refs, self.can_replace, self.expires, self.producers
-        return Caller(self.name, *rights, self.quota, used_bytes)
+        return Caller(self.name, *rights, self.quota, used_bytes, barred)
 
 
 def digest_of(token: str) -> bytes:
@@ -67,12 +70,24 @@ class CreateToken(ForAdmins[None], frozen=True):
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=_CENTURY_SECONDS)] | None = None
     producers: _Patterns = ()
     quota: Position | None = None
+    reads: _Patterns = ()
 
 
 class RevokeToken(ForAdmins[None], frozen=True):
     cost = Cost("ref", NAMES_BYTES)
     name: str
     revision: int
+
+
+class Restrict(ForAdmins[None], frozen=True):
+    cost = Cost("listing", NAMES_BYTES)
+    least_timeout = 10
+    prefix: str
+
+
+class ListRestricted(Request[list[str]], frozen=True):
+    answer = list[str]
+    cost = Cost("ref", NAMES_BYTES)
 
 
 class ListTokens(ForAdmins[list[Token]], frozen=True):

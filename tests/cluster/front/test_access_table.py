@@ -259,6 +259,7 @@ CHANGES = {
 }
 # These change no ref, so one try with each token does.
 OF_THE_STORE = [
+    tokens.Restrict("*"),
     usage.GetUsage("token"),
     usage.MeasureRefs("~"),
     links.NamePlace("lab", "no place", 0),
@@ -318,6 +319,7 @@ READS = [
     questions.Sift("x", 0, b"", ["id"]),
     questions.Locate("x"),
     messages.Status(),
+    tokens.ListRestricted(),
     messages.GetEpoch(),
     messages.DeleteBranches([]),
     messages.Check("access"),

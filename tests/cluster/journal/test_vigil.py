@@ -129,8 +129,8 @@ def test_reads_that_come_together_share_the_fewest_calls(monkeypatch, voters, ca
 )
 def test_a_front_that_has_slept_serves_no_read_by_its_old_list_of_tokens(monkeypatch, voters, awake):
     members = Members(monkeypatch, voters)
-    valid = [SimpleNamespace(digest=digest_of("token"), caller=lambda: SimpleNamespace(expires=None))]
-    monkeypatch.setattr(access, "unrevoked_tokens", lambda _: asyncio.sleep(0, valid))
+    valid = {digest_of("token"): SimpleNamespace(expires=None)}
+    monkeypatch.setattr(access, "callers", lambda _: asyncio.sleep(0, dict(valid)))
     monkeypatch.setattr(access, "monotonic", lambda: 0)
     tokens = access.Tokens("admin", lambda: None, None, members._vigil)
     asyncio.run(tokens.caller("token"))

@@ -14,7 +14,7 @@ from hedgerow.client.links.fetching import Unread, fetch, listed
 from hedgerow.client.links.patience import Patience
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session
-from hedgerow.errors import NotFound, SourceChanged, Unavailable
+from hedgerow.errors import NotFound, SourceChanged, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64
 from hedgerow.format.links import LINK
@@ -141,7 +141,7 @@ def check(session: Session, report: Checked) -> Checked:
             failed.append(addresses[list(failures)])
         left = np.sort(np.concatenate(failed))
         for head in _heads(session) if len(left) else ():
-            with suppress(NotFound):  # Its branch was deleted and collected meanwhile.
+            with suppress(NotFound, Unauthorized):  # It was collected meanwhile, or is restricted.
                 left = _report_shown(session, head, left, report, patience) if len(left) else left
         report.changed_in_history = len(left)
     except Unavailable as error:

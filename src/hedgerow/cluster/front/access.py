@@ -7,7 +7,7 @@ from datetime import datetime
 from functools import lru_cache
 from time import monotonic
 
-from hedgerow.api.access import Caller
+from hedgerow.api.access import FRESH_SECONDS, Caller
 from hedgerow.cluster.journal.vigil import Vigil
 from hedgerow.errors import Unauthorized
 from hedgerow.service.handlers.tokens import callers
@@ -15,7 +15,6 @@ from hedgerow.service.tokens import FIRST_ADMIN, digest_of
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
 
-FRESH_SECONDS = 2.0
 _BETWEEN_READS_SECONDS = 0.2
 """Unknown tokens cannot make a front read the refs more often than this."""
 _ADMIN = Caller(FIRST_ADMIN, "admin")

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hedgerow.api import limits
 from hedgerow.api.outcomes import Outcome, RefInfo, RefKind, RefOutcome
-from hedgerow.engine.branching import subsets
+from hedgerow.engine.branching import restricting, subsets
 from hedgerow.engine.core import Engine
 from hedgerow.engine.history import merged
 from hedgerow.engine.landing import notices
@@ -19,6 +19,7 @@ from hedgerow.format import records
 from hedgerow.format.claims import Claims
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.format.records import Ref, decode, encode
+from hedgerow.format.restrictions import marked_line
 from hedgerow.storage.objects import Lost
 from hedgerow.storage.refs import prefix_end
 from hedgerow.util.tasks import map_limited
@@ -43,7 +44,10 @@ async def create(
         limits.check_new_ref_name(name)
     if existing:
         raise AlreadyExists(f"there is already a {existing.kind} {name!r}")
-    intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", await attempt.engine.now()
+    prefix, is_still_so = await restricting.for_new_ref(attempt, name)
+    attempt = replace(attempt, intent=attempt.intent.under(prefix)) if prefix else attempt
+    intent, now = attempt.intent, await attempt.engine.now()
+    line = marked_line(f"{name}\t{os.urandom(8).hex()}", prefix)
     if source is None:
         root = StoredCommit(
             parents=(),
@@ -69,7 +73,9 @@ async def create(
     origins = merged.origins_after(parent) if parent else ()
     key = records.REF + name
     ref = Ref(kind, head, line, now, message=intent.message, tabled=revision > 0, origins=origins)
-    return await attempt.settle(RefOutcome(kind, name, head), {key: revision}, {key: encode(ref)})
+    return await attempt.settle(
+        RefOutcome(kind, name, head), {key: revision, **is_still_so}, {key: encode(ref)}
+    )
 
 
 async def delete(

@@ -26,6 +26,7 @@ from hedgerow.engine.rules.stored_cells import REMOVED_BYTES, split
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.notes import REVERTS
 from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_hash
+from hedgerow.format.restrictions import unmarked_request
 from hedgerow.format.segment import LINK, Segment
 from hedgerow.format.states import SEEN
 from hedgerow.storage.objects import Absent
@@ -140,7 +141,7 @@ async def _asked_to_revert(engine: Engine, record: OpRecord, commit: Commit, rem
     }:
         spellings = [id[:size] + end for size in range(len(id) + 1) for end in ("", f".{id[-2:]}")]
         for spelling in *spellings, await branch(id):
-            if request_hash("Revert", asked | {"commit": spelling}) == record.request:
+            if request_hash("Revert", asked | {"commit": spelling}) == unmarked_request(record.request):
                 return True
     return False
 

@@ -11,6 +11,7 @@ import msgspec
 
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE
+from hedgerow.format.restrictions import Restrictions
 from hedgerow.storage.refs import Entry
 from hedgerow.util.tasks import Cache
 
@@ -37,6 +38,8 @@ class Recall:
         """For how long it guesses. A folder does not, since its reads cost next to nothing."""
         self.landings: dict[str, Entry] = {}
         """What it last read of the keys that order landings."""
+        self.restrictions = Restrictions(), 0
+        """As it last read them, with their revision. Whatever rests on them is guarded by that."""
         self._epoch: tuple[Fence, int, float] | None = None
         self._refs: Cache[tuple[Entry, float | None]] = Cache(_REMEMBERED)
         """Each with the time at which this process wrote it, if it did and the branch has no other writer."""

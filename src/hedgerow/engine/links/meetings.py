@@ -19,6 +19,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.links import absorbed, places
 from hedgerow.engine.operations.operation import Attempt
+from hedgerow.errors import Unauthorized
 from hedgerow.format import links, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.pack import Pointer
@@ -158,6 +159,11 @@ async def _absorb(attempt: Attempt, linked: pa.Array, table: pa.Table | None, ro
     except Lost:  # Of audio that the store has lost, a link is the better copy.
         halves = np.array_split(np.arange(len(rows)), 2) if len(rows) > 1 else []
         return {link for at in halves for link in await _absorb(attempt, linked.take(at), table, rows[at])}
+    if attempt.restriction:  # What is absorbed belongs to the whole store.
+        raise Unauthorized(
+            f"refs under {attempt.restriction!r} take no links, and this meets one to audio that is stored: "
+            "first run `hedgerow link absorb` on the ref that has the link"
+        )
     await absorb(engine, attempt.intent.permit.token, done := linked.take(same).to_pylist(), data)
     return set(done)
 

@@ -31,7 +31,7 @@ from hedgerow.errors import (
     Unauthorized,
     Unavailable,
 )
-from hedgerow.format import records
+from hedgerow.format import records, restrictions
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, Ref, decode, ref_in
@@ -67,6 +67,11 @@ class Intent(msgspec.Struct, frozen=True):
     """The hash of the request without its data."""
     facts: tuple[str, ...] = ()
     """What a write adds to its branch's lineage."""
+
+    def under(self, prefix: str) -> "Intent":
+        """Its op record then says who may read it."""
+        request = restrictions.marked_request(restrictions.unmarked_request(self.request), prefix)
+        return self if request == self.request else msgspec.structs.replace(self, request=request)
 
     @property
     def barred_key(self) -> str:
@@ -137,8 +142,16 @@ class Attempt(msgspec.Struct, frozen=True):
         return directory.require_branch(name, ref_in(entry)), entry.revision if entry else 0
 
     async def resolve(self, name: str) -> Pointer:
+        """A source, unless it is restricted and the target is not under the same prefix."""
         ref, _ = self.ref(name)
-        return ref.head if ref else await resolve_commit(self.engine, name)
+        commit_id = ref.head if ref else await resolve_commit(self.engine, name)
+        line = ref.line if ref else (await self.engine.commits.get(commit_id)).line
+        self.intent.permit.require_within(restrictions.of_line(line))
+        return commit_id
+
+    @property
+    def restriction(self) -> str:
+        return restrictions.of_request(self.intent.request)
 
     async def settle(
         self, outcome: Outcome, guards: Mapping[str, int] = {}, changes: Mapping[str, bytes | None] = {}
@@ -208,9 +221,9 @@ async def _attempts(
                 abandon([archived])
                 archived = engine.lookups.start(engine.read_archive, key, guess.archived)
             run.before_attempt(guess.fence.epoch, None)
-            _require_permit(intent, guess.entries)
+            marked = _admitted(engine, intent, guess.entries)
             about = run.lease_key, guess.reign, archived, guess.names
-            return await work(Attempt(engine, intent, guess.fence, guess.entries, 0, *about))
+            return await work(Attempt(engine, marked, guess.fence, guess.entries, 0, *about))
     except Stale:
         earlier = 1
     except Exception as error:
@@ -256,7 +269,7 @@ async def _attempts_on_reads(
         engine.recall.saw_landings(dict(zip(LANDINGS, [removal, write], strict=True)))
         if stored is not None:
             record = decode(stored, type=OpRecord)
-            if record.request not in (intent.request, *intent.former_requests):
+            if restrictions.unmarked_request(record.request) not in (intent.request, *intent.former_requests):
                 raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
             return record.outcome
         if (ticket := barred.revision if barred else 0) != intent.ticket:
@@ -266,13 +279,13 @@ async def _attempts_on_reads(
                 engine.commits.offer(ref.head, brought and brought.value)
         reign = quick[0].revision if quick and quick[0] else 0
         try:
-            _require_permit(intent, found)
+            marked = _admitted(engine, intent, found)
             if not run.before_attempt(fence.epoch, leased):
                 await run.follow(leased)
                 continue
             if (entries := await directory.unpark(engine, fence, found)) is not None:
                 about = run.lease_key, reign, None, (), allowance, time.monotonic()
-                attempt = Attempt(engine, intent, fence, entries, earlier, *about)
+                attempt = Attempt(engine, marked, fence, entries, earlier, *about)
                 try:
                     return await work(attempt)
                 except _FINAL_REFUSALS as refusal:
@@ -288,10 +301,15 @@ async def _attempts_on_reads(
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
 
 
-def _require_permit(intent: Intent, entries: Mapping[str, Entry | None]) -> None:
+def _admitted(engine: Engine, intent: Intent, entries: Mapping[str, Entry | None]) -> Intent:
+    """The intent, marked with its target's restriction, if its permit allows it on these refs."""
     intent.permit.require_room()
-    if (target := ref_in(entries.get(intent.permit.target or ""))) and target.protected:
-        intent.permit.require(True)
+    if not (target := ref_in(entries.get(name := intent.permit.target or ""))):
+        prefix = restrictions.covering(engine.recall.restrictions[0].prefixes, name)
+    else:
+        intent.permit.require(target.protected)
+        prefix = restrictions.of_line(target.line)
+    return intent.under(prefix) if prefix else intent
 
 
 async def resolve(engine: Engine, name: str) -> Pointer:

@@ -15,6 +15,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.notes import detach_notes
 from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.intake import Intake
+from hedgerow.format import restrictions
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.derivations import Derivation
 from hedgerow.index.interface import patiently
@@ -38,6 +39,7 @@ class Reading:
             return cls(draft, draft.target, inputs, True)
         commit_id = await resolve_commit(draft.engine, read_at)
         commit = await draft.engine.commits.get(commit_id)
+        draft.attempt.intent.permit.require_within(restrictions.of_line(commit.line))
         is_same = commit.line == ref.line and commit.manifest.removals == draft.target.manifest.removals
         return cls(draft, await draft.engine.commits.version(commit_id), inputs, is_same)
 

@@ -7,7 +7,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api import limits
-from hedgerow.api.access import Permit
+from hedgerow.api.access import Caller, Permit
 from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import derived, lookup, staleness
 from hedgerow.engine.core import Engine
@@ -33,8 +33,10 @@ async def sync(coordinator: protocol.Coordinator, permit: Permit, request: proto
 
 
 @handler
-async def list_runs(coordinator: protocol.Coordinator, request: protocol.ListRuns) -> list[protocol.RunInfo]:
-    return await coordinator.runs()
+async def list_runs(
+    coordinator: protocol.Coordinator, caller: Caller, request: protocol.ListRuns
+) -> list[protocol.RunInfo]:
+    return [run for run in await coordinator.runs() if not run.trunk.startswith(caller.barred)]
 
 
 @handler

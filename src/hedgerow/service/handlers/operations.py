@@ -12,12 +12,12 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.merging import merges
 from hedgerow.engine.operations import barring, directory, pooling
 from hedgerow.engine.operations.intake import Intake, take_in
-from hedgerow.engine.operations.operation import Attempt, Intent, Stale, outcomes, perform
+from hedgerow.engine.operations.operation import Attempt, Intent, Stale, perform
 from hedgerow.engine.undoing import undo
 from hedgerow.engine.writing import writes
 from hedgerow.errors import InvalidInput, NotFound, OpIdReused, Unauthorized, Unavailable
 from hedgerow.filters import steps
-from hedgerow.format import facts
+from hedgerow.format import facts, records, restrictions
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import EXACT, call_of, fingerprint
 from hedgerow.service.registry import handler
@@ -254,6 +254,10 @@ async def bar_tries(engine: Engine, request: messages.BarTries) -> int | None:
 
 
 @handler
-async def get_result(engine: Engine, request: messages.GetResult) -> Outcome | None:
+async def get_result(engine: Engine, caller: Caller, request: messages.GetResult) -> Outcome | None:
     limits.check_name("the op id", request.op_id)
-    return (await outcomes(engine, [request.op_id]))[0]
+    if (stored := (await engine.read_settled([records.OP + request.op_id]))[0]) is None:
+        return None
+    record = records.decode(stored, type=records.OpRecord)
+    caller.require_readable(restrictions.of_request(record.request))
+    return record.outcome

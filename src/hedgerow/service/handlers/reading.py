@@ -6,9 +6,11 @@ from functools import partial
 from typing import TypeAlias
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api import limits
+from hedgerow.api.access import Caller
 from hedgerow.api.column_names import is_key_column
 from hedgerow.api.outcomes import Commit, RefInfo, RefKind
 from hedgerow.engine.branching import naming
@@ -42,10 +44,11 @@ async def get_ref(engine: Engine, request: messages.GetRef) -> RefKind | None:
 
 
 @handler
-async def list_refs(engine: Engine, request: messages.ListRefs) -> list[RefInfo]:
+async def list_refs(engine: Engine, caller: Caller, request: messages.ListRefs) -> list[RefInfo]:
     if request.after:
         limits.check_name("the name", request.after)
-    return await naming.list_refs(engine, request.after, request.with_state)
+    listed = await naming.list_refs(engine, request.after, request.with_state)
+    return [replace(ref, message="") if ref.name.startswith(caller.barred) else ref for ref in listed]
 
 
 @handler

@@ -7,6 +7,7 @@ from msgspec import structs
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
 from hedgerow.collect import keys
+from hedgerow.engine.branching import restricting
 from hedgerow.engine.core import Engine
 from hedgerow.errors import AlreadyExists, InvalidInput, NotFound
 from hedgerow.format import usage
@@ -17,7 +18,9 @@ from hedgerow.service.tokens import (
     PREFIX,
     CreateToken,
     GetTokenRevision,
+    ListRestricted,
     ListTokens,
+    Restrict,
     RevokeToken,
     Token,
 )
@@ -43,6 +46,11 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         limits.check_name("the pattern", pattern)
     for pattern in request.producers:
         limits.check_plain_name("the pattern of producers", pattern)
+    for prefix in request.reads:
+        restricting.check_prefix(prefix)
+        for wider in (await restricting.read(engine.refs))[0].prefixes:
+            if prefix != wider and prefix.startswith(wider):
+                raise InvalidInput(f"--reads takes all of a restricted prefix: {wider!r}, not {prefix!r}")
     now = await engine.now()
     token = Token(
         request.name,
@@ -54,6 +62,7 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         expires=now + timedelta(seconds=request.lifetime_seconds) if request.lifetime_seconds else None,
         producers=request.producers,
         quota=request.quota,
+        reads=request.reads,
     )
     while True:
         existing, revision = await _read(engine.refs, request.name)
@@ -84,6 +93,16 @@ async def list_tokens(engine: Engine, request: ListTokens) -> list[Token]:
     return await unrevoked_tokens(engine.refs)
 
 
+@handler
+async def restrict(engine: Engine, request: Restrict) -> None:
+    await restricting.restrict(engine, request.prefix)
+
+
+@handler
+async def list_restricted(engine: Engine, request: ListRestricted) -> list[str]:
+    return sorted((await restricting.read(engine.refs))[0].prefixes)
+
+
 async def unrevoked_tokens(refs: Refs) -> list[Token]:
     tokens = (decode(entry.value, type=Token) for _, entry in await scan_prefix(refs, PREFIX))
     return [token for token in tokens if not token.revoked]
@@ -94,7 +113,9 @@ async def callers(refs: Refs) -> dict[bytes, Caller]:
     tokens, used = await unrevoked_tokens(refs), usage.Usage()
     if any(token.quota is not None for token in tokens):
         used, _ = await keys.load(refs, usage.KEY, used)
-    return {token.digest: token.caller(used.by_token.get(token.name, 0)) for token in tokens}
+    rules, _ = await restricting.read(refs)
+    restricted = rules.prefixes + rules.pending
+    return {token.digest: token.caller(used.by_token.get(token.name, 0), restricted) for token in tokens}
 
 
 async def _read(refs: Refs, name: str) -> tuple[Token | None, int]:

@@ -16,13 +16,14 @@ _TAG_CHARACTERS = 12
 
 
 class Scratch:
-    def __init__(self, target: Store, name: str, pin: str) -> None:
-        self._target, self._name, self._pin = target, name, pin
+    def __init__(self, target: Store, name: str, pin: str, prefix: str = "") -> None:
+        """What is copied to a restricted `prefix` must be written under it."""
+        self._target, self._name, self._pin, self._prefix = target, name, pin, prefix
         self._made: list[str] = []
 
     def apart(self) -> "Scratch":
         """For branches that are tidied on their own."""
-        return Scratch(self._target, self._name, self._pin)
+        return Scratch(self._target, self._name, self._pin, self._prefix)
 
     def branch(self, purpose: str, start: str | None = None) -> Branch:
         return self._target.create_branch(self._ref(purpose), start, exist_ok=True)
@@ -43,9 +44,9 @@ class Scratch:
 
     def _ref(self, purpose: str) -> str:
         tag = sha256(f"{self._pin} for {purpose}".encode()).hexdigest()[:_TAG_CHARACTERS]
-        room, name = limits.MAX_NAME_BYTES - len(f"copy//{tag}"), self._name
+        room, name = limits.MAX_NAME_BYTES - len(f"{self._prefix}copy//{tag}".encode()), self._name
         if len(name.encode()) > room:
             tag = sha256(f"{tag} {name}".encode()).hexdigest()[:_TAG_CHARACTERS]
             name = name.encode()[: room - 1].decode(errors="ignore") + "~"
-        self._made.append(ref := f"copy/{name}/{tag}")
+        self._made.append(ref := f"{self._prefix}copy/{name}/{tag}")
         return ref
