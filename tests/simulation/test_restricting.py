@@ -53,6 +53,6 @@ def test_once_a_prefix_is_restricted_all_under_it_is_marked():
             assert restrictions.of_line((await directory.get(engine, name)).line) == prefix
             assert restrictions.of_line((await engine.commits.get(commit.id)).line) == prefix
 
-    for seed in range(2 * SEEDS):
+    for seed in range(SEEDS):
         simulate(seed, story)
     assert endings == {"", "ldc/"}

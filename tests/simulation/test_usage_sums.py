@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from test_random_histories import SEEDS, Story
+from test_random_histories import SEEDS, Story, collect
 from world import simulate
 
 from hedgerow.collect import logparts, usage
@@ -41,7 +41,8 @@ def test_the_sums_equal_a_count_of_the_whole_log(seed):
         await asyncio.gather(*told.tasks)
         await asyncio.sleep(60)
 
-        engine = (await world.start()).engine
+        await collect(process := await world.start())
+        engine = process.engine
         counted = await usage.count(engine)
         log = {number: it async for number, it in logparts.entries(engine, 1, counted.upto)}
         whole = Usage().plus(it for number, it in log.items() if it and number not in counted.leaving)

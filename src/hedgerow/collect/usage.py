@@ -57,8 +57,12 @@ async def _take_off(engine: Engine, dead: Sequence[int]) -> bool:
 
 
 async def _forget(engine: Engine, erased: set[int]) -> None:
+    """Those too that another has erased, and did not live to forget."""
     while True:
         usage, revision = await keys.load(engine.refs, KEY, Usage())
+        erased |= {
+            number async for number, it in logparts.chosen(engine, set(usage.leaving) - erased) if not it
+        }
         if erased.isdisjoint(usage.leaving):
             return
         leaving = tuple(number for number in usage.leaving if number not in erased)
