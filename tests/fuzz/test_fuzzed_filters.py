@@ -94,7 +94,7 @@ def test_random_steps():
                 return [*term(depth - 1), ["cast", type(), rng.random() < 0.5]]
         name = rng.choice(list(steps.FUNCTIONS))
         options = {"pattern": rng.choice(["", "(", "%a_", "\\", True])} if steps.FUNCTIONS[name] else {}
-        operands = [step for _ in range(pc.get_function(name).arity) for step in term(depth - 1)]
+        operands = [step for _ in range(steps.arity(name)) for step in term(depth - 1)]
         return [*operands, ["call", name, options]]
 
     programs = ([*term(rng.randrange(1, 3)), ["call", "is_valid", {}]] for _ in range(3 * ROUNDS))

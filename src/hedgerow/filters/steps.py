@@ -128,14 +128,18 @@ def decode(encoded: bytes) -> pc.Expression:
                 case Call(name, options):
                     if name not in FUNCTIONS:
                         raise ValueError(f"it calls {name!r:.80}")
-                    arity = buckets.ARITY if name == buckets.FUNCTION else pc.get_function(name).arity
-                    operands = [stack.pop() for _ in range(arity)][::-1]
+                    operands = [stack.pop() for _ in range(arity(name))][::-1]
                     chosen = FUNCTIONS[name](**options) if FUNCTIONS[name] or options else None
                     if name == "if_else" and not operands[2].equals(UNKNOWN):
                         raise ValueError("it calls 'if_else'")  # It could copy a constant for each row.
                     stack.append(call(name, *operands, options=chosen))
         (expression,) = stack
     return expression
+
+
+def arity(function: str) -> int:
+    """Arrow does not tell that of a function in Python."""
+    return buckets.ARITY if function == buckets.FUNCTION else int(pc.get_function(function).arity)
 
 
 def in_order(encoded: bytes) -> bytes:

@@ -36,7 +36,7 @@ NAMING = frozenset(
 
 async def screen(engine: Engine, caller: Caller, request: Request[Any]) -> None:
     """An operation needs none of this: `Caller.admit` rules on its target, and its sources must lie under that."""
-    if caller.barred and not isinstance(request, Operation):
+    if not isinstance(request, Operation):
         for name in dict.fromkeys(_named(request, False)):
             caller.require_readable(await _restriction(engine, caller, name))
 
