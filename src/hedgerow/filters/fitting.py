@@ -183,7 +183,7 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
 
 
 def _bucket(hashed: _Operand, *numbers: _Operand) -> _Operand:
-    n, seed = (None if each.value is None else each.value[0].as_py() for each in numbers)
+    n, seed = (it.value[0].as_py() if it.value and it.type == pa.int64() else None for it in numbers)
     expression = buckets.of(buckets.as_bytes(hashed.expression, hashed.type, str(hashed)), n, seed)
     return _Operand(expression, pa.int64(), hashed.column, repeats=hashed.repeats)
 

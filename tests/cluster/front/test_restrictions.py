@@ -143,7 +143,7 @@ def test_all_else_goes_on_for_others(lab, n, tmp_path):
     lab.outsider.create_branch(n.main).import_rows({"id": ["a"], "text": ["mine"]})
     lab.outsider.pin(n.main, n.pin)
     told = lab.run("history", "a", "--ref", n.pin, token=lab.outsiders_token).stdout
-    assert "mine" in told and "hush" not in told
+    assert told.count("written by") == 1
     assert lab.outsider.copy(n.pin, hedgerow.connect(tmp_path)).count() == 1
     assert lab.run("status", token=lab.outsiders_token).exit_code == 0
     assert lab.prefix in lab.run("restrict", token=lab.outsiders_token).stdout
