@@ -64,7 +64,7 @@ PEAK_BYTES_A_SECOND, PEAK_TIDY_REST_SECONDS = 24 << 20, 30
 """While its disk takes so much, it rests this long before it tidies a batch, and with less by the square of the share.
 
 At a peak it is the slow machines that put objects out of place, and to tidy those would slow all machines further."""
-LEAST_ROOM_TO_WAIT = 0.2
+LEAST_ROOM_TO_WAIT = 0.05
 """Of the disk. With less, what is out of place is dropped as soon as it can be."""
 IDLE_REST_RATIO = 20
 ROLL_CALL_REST_RATIO = 4
