@@ -111,6 +111,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [writing-audio](writing-audio.md) | Parts go past the page cache, and give way to small writes. | Stands |
 | [chosen-copies](chosen-copies.md) | Writers choose machines by trying several names. | Stands |
 | [puts-in-rounds](puts-in-rounds.md) | A busy front calls each holder once for a round of puts. | Stands |
+| [a-holders-costs](a-holders-costs.md) | Holders share syncs, drop pages behind a stream, and tidy after a peak. There are no stripes. | Stands |
 | [three-copies](three-copies.md) | Five zones keep three copies, with spares. | In part: from five zones, objects are [coded](coded-objects.md). |
 | [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
 | [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | In part: the catalog now outlasts a start. Repair works in batches, and covers spares. |

@@ -2,7 +2,7 @@
 
 Otherwise a busy holder keeps taking new pages, for bytes that few will read. That pushes the index out of memory, and
 in a virtual machine a page's first use costs several times as much as the rest of its write.
-See `journal/a-holders-pages.md`.
+See `journal/a-holders-costs.md`.
 """
 
 import os
