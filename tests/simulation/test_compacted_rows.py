@@ -1,6 +1,7 @@
 """Small segments of rows are read from compacted copies, which change no answer and keep nothing that is collected."""
 
 import asyncio
+import weakref
 from contextlib import suppress
 
 import pyarrow as pa
@@ -12,6 +13,7 @@ from test_shelves import settle
 from world import simulate
 
 from hedgerow.collect import check, compaction, logparts
+from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
 from hedgerow.format import compacted
 from hedgerow.service import messages
@@ -120,6 +122,12 @@ def test_a_backup_has_no_copies_and_a_restored_store_makes_them():
         assert await compaction.objects(process.engine) and await scan(process) == rows
 
     simulate(0, story)
+
+
+def test_a_reader_frees_its_caches_with_no_search_for_cycles():
+    """A busy worker seldom makes one, and compaction and bundling use a reader for each step."""
+    reader = weakref.ref(Segments(None, None, 1 << 20))
+    assert reader() is None
 
 
 class Lab:

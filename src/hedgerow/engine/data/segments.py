@@ -4,7 +4,7 @@ import asyncio
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain, pairwise
 from operator import attrgetter
 from typing import NamedTuple, TypeAlias, TypeVar, cast
@@ -75,13 +75,28 @@ class Segments:
         """For a format, the lowest number that is known to be of it or a later one."""
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool, bool], int] = {}
         self._kinds: list[Kind] = []
-        self.kinds = Memo(partial(self._facts, self._kind), np.int32, cache_bytes // 12)
+        self._memo_bytes = cache_bytes // 12
+
+    # A memo refers back to this. Made at once, they would keep a short-lived reader's caches until a search for cycles.
+
+    @cached_property
+    def kinds(self) -> Memo:
         """A number for each `Kind`."""
-        self.widths = Memo(partial(self._copied_facts, "width", _width), np.uint32, cache_bytes // 12)
+        return Memo(partial(self._facts, self._kind), np.int32, self._memo_bytes)
+
+    @cached_property
+    def widths(self) -> Memo:
         """The bytes that a segment has for each position, on average."""
-        self.sizes = Memo(partial(self._facts, attrgetter("size")), np.uint32, cache_bytes // 12)
-        self.uneven = Memo(self._are_uneven, np.uint8)
+        return Memo(partial(self._copied_facts, "width", _width), np.uint32, self._memo_bytes)
+
+    @cached_property
+    def sizes(self) -> Memo:
+        return Memo(partial(self._facts, attrgetter("size")), np.uint32, self._memo_bytes)
+
+    @cached_property
+    def uneven(self) -> Memo:
         """1 for a segment that may have rows far larger than its mean."""
+        return Memo(self._are_uneven, np.uint8)
 
     def kind(self, number: int) -> Kind:
         return self._kinds[number]
