@@ -25,7 +25,7 @@ A front took 1.8 to 2.1: the kernel a third, Python a quarter, the cipher a fift
 | A holder is left after 0.1 s of silence, if others answered meanwhile | It took 0.4 s. It must also be four times the usual wait, and happens once in 10 s at most, since decoding adds to an overload. | With a node stopped for 3 s, the longest wait for a batch was 235 and 281 ms, against 95 and 184 without. |
 | Sizes of a large pin's rows come from their headers' totals | Each row of a batch lies in another segment, and a dozen NumPy calls for each were a tenth of a front. | Within the noise: 247 to 265 µs a row before, and 256 after. |
 | The tree's leaves are fetched side by side | A first batch of 800 million rows took 1 s, and opened its leaves in turn. | Not measured at that size. |
-| `enrich` cuts its lots into whole batches | A lot of 64 MiB ended in a short batch, which `fn` finished before the last was committed. There were 2,015 batches for 1,875. | Before it, `fn` idled for 6.3% of a minute. |
+| `enrich` cuts its lots into whole batches | A lot of 64 MiB ended in a short batch, which `fn` finished before the last was committed. There were 2,015 batches for 1,875. | `fn` idled for 4.9% of a minute, from 6.3%: one run each. Half of the rest is the 0.9 ms between two calls. |
 | An import hashes in threads | One thread made three passes of BLAKE3. | A folder went from 336 to 422 MB/s. A cluster gained nothing, nor did it from eight parts at once. |
 
 We leave a late holder, and do not race it, so that two connections never write to one buffer.
