@@ -26,6 +26,10 @@ The runs beside load came second, with warmer caches. **It is still far from the
 So batches have since been filled up again after the gifts have thinned them, and go by the bytes of fragments, up to 16 MiB of objects.
 Four disks of nine, in memory and on eight cores, then took 113 MB a second for 75. That is one run each, half an hour apart, and the first was profiled.
 
+**Near the cores' limit.** Seven nodes and their client on eight cores, in memory, with three disks of 4 to 6 GB in all, in turn. Idle, they refilled 348, 298 and 350 MB a second.
+Beside 150 cycles a second they refilled 329, 234 and 300, and the cycle's p99 was 626, **2,083** and 824 ms. So repair keeps far more than half of its rate, and does not yield when the cores run out.
+Fewer batches at once while users are busy might mend that. It was not tried.
+
 ## `check`
 
 Holders now read a log's records in order, with one read for neighbours. A check has four epochs under way, and three batches of each. Before, it had one batch at a time.

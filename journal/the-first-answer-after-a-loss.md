@@ -54,5 +54,5 @@ In the simulator writes wait under 5 s. Fewer rounds for all who stand still wou
 
 ## A store of 0.8.0
 
-Seven real nodes of 0.8.0 loaded 30 million rows, and archived 4,000 op ids. After the upgrade, the runs were stored 10 s from the start, and the op ids' share had taken over. A write with overlap and a look-up meanwhile took 0.4 s.
-All were then killed and three emptied: writes resumed after 5.7 s. Every op id was replayed before and after that, with its first answer, and `check` was clean. That is one run, on busy cores.
+Seven real nodes of 0.8.0 loaded 30 million rows, and archived 12,000 op ids among 3,500 segments. They served 6 s after the upgrade's start. By 17 s the runs were stored, and the op ids' share had taken over. A write with overlap and a look-up took 0.2 s at most meanwhile.
+All were then killed and three emptied: writes resumed after 4.9 s. Every op id was replayed during the hand-over and after the loss, with its first answer, and `check` was clean. A run with 4,000 op ids went alike. Both were on busy cores.
