@@ -70,5 +70,11 @@ def test_what_is_out_of_place_waits_for_the_end_of_a_peak_but_not_for_ever():
         assert mover.PEAK_TIDY_REST_SECONDS < await misplace() < 3 * mover.PEAK_TIDY_REST_SECONDS
         world.loop.call_later(10, writing.cancel)
         assert await misplace() < 40
+        for data in map(os.urandom, [10] * 20):
+            await world.machines["a"].objects.put(object_name(3, data), data)
+        writing = asyncio.ensure_future(write())  # In an old epoch, as repair does.
+        await asyncio.sleep(25)
+        assert await misplace() < 15
+        writing.cancel()
 
     simulate(0, FIVE, story, [(mover, "PEAK_BYTES_A_SECOND", 4000)])

@@ -144,7 +144,7 @@ class Catalog:
         return names
 
     def intake(self) -> float:
-        """About how many bytes a second this disk was taking, up to the last scan."""
+        """About how many bytes a second this disk was taking from writers, up to the last scan."""
         return sum(size_bytes for _, size_bytes in self._intake) / INTAKE_SECONDS
 
     def epoch_before(self, epoch: int) -> int:
@@ -278,7 +278,10 @@ class Catalog:
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
         if len(lengths := lengths_of(new)):
-            self._intake.append((time.monotonic(), int(lengths.sum())))
+            if epoch + 1 >= self.epoch_before(
+                NO_EPOCH
+            ):  # Older ones come from repair, which must not slow itself.
+                self._intake.append((time.monotonic(), int(lengths.sum())))
             self._drop_behind.note(epoch, int(lengths[lengths <= LARGEST_BYTES].sum()))
 
     def _drop(self, keys: list[str]) -> None:
