@@ -29,3 +29,12 @@ The rule of gathering is unchanged. A paused front gets writers for the 1.5 s un
 | The client | 8.0 | 4.0 |
 | Sends among servers | 17.0 | 8.5 |
 | Cycles a second | 225 | 300 |
+
+**The handover by itself.** Four nodes of six fronts shared eight cores and 500 workers, and two of the nodes ignored the hint. These are the first seconds of load, in which writers gather. The nodes swapped parts for the second run.
+
+| | ignoring it | handing over |
+| --- | --- | --- |
+| Handshakes a cycle | 0.94, 0.87 | 0.11, 0.05 |
+| Fronts, ms a cycle | 11.2, 9.6 | 5.3, 4.6 |
+
+Writers that dial before any front is known to be spare still move once.
