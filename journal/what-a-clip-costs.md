@@ -21,7 +21,7 @@ A front took 1.8 to 2.1: the kernel a third, Python a quarter, the cipher a fift
 | --- | --- | --- |
 | A few batches' clips are fetched together, up to 4 MiB a holder and 36 in all | On 13 nodes a batch of 64 was 13 requests of five clips. | With the next row, a front went from 2.07 to 1.93. The two were not timed apart. |
 | A front corks large answers | Each record was a packet. | 0.06 at the server and 0.10 at the client, in the test above. |
-| ChaCha20, if both ends find it quicker | It [is](a-writes-bytes.md) on some EPYCs. A client lists it first, and `SSL_OP_PRIORITIZE_CHACHA` lets a front grant that. | None on the Xeon, where AES stays. Not timed alone. |
+| ChaCha20, if both ends find it quicker | It [is](a-writes-bytes.md) on some EPYCs. A client lists it first, and `SSL_OP_PRIORITIZE_CHACHA` lets a front grant that. | None on the Xeon, where AES stays. It has not been timed on an EPYC. |
 | A holder is left after 0.1 s of silence, if others answered meanwhile | It took 0.4 s. It must also be four times the usual wait, and happens once in 10 s at most, since decoding adds to an overload. | With a node stopped for 3 s, the longest wait for a batch was 235 and 281 ms, against 95 and 184 without. |
 | Sizes of a large pin's rows come from their headers' totals | Each row of a batch lies in another segment, and a dozen NumPy calls for each were a tenth of a front. | Within the noise: 247 to 265 µs a row before, and 256 after. |
 | The tree's leaves are fetched side by side | A first batch of 800 million rows took 1 s, and opened its leaves in turn. | Not measured at that size. |
