@@ -132,17 +132,18 @@ async def hold(role, log, folder, rounds, rate):
         answered.append((await answerer.answer(decode(body)), sought))
 
     print("measuring", role, os.getpid(), flush=True)
-    began = loop.time(), time.process_time(), time.thread_time()
+    began, asking = (loop.time(), time.process_time(), time.thread_time()), []
     for at, messages in enumerate(rounds, 1):
         log.end += ROUND_CYCLES
         if role == "first":
-            await asyncio.gather(*(ask(body, sought) for body, _, sought in messages))
+            asking += [loop.create_task(ask(body, sought)) for body, _, sought in messages]
         else:
             for _, body, _ in messages:
                 feed.hear(decode(body).claims)
             if at % STANDBY_ROUNDS == 0 or at == len(rounds):
                 await shard.reach(log.end)
         await asyncio.sleep(began[0] + at * ROUND_CYCLES / rate - loop.time())
+    await asyncio.gather(*asking)
     made = len(rounds) * ROUND_CYCLES / (loop.time() - began[0])
     if shard._cover.open_table:
         shard._cover.open_table.is_sealed = True
