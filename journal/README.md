@@ -61,7 +61,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
 | [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands for a quiet cluster |
 | [what-a-shard-costs](what-a-shard-costs.md) | Held announcements, and prefetches in bursts. | Stands. Two copies at any size were undone. |
-| [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
+| [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | In part: one-guide replaces its filters. |
+| [one-guide](one-guide.md) | One filter answers for all runs, and fronts keep to first holders through common stalls. | Stands |
 | [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 16 matches a cell, not eight. |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 | [values-by-address](values-by-address.md) | Values lie on disk by producer and address. It replaces the values of index-layout and guides-to-runs. | Stands |

@@ -45,7 +45,7 @@ A guide that lacks room or lanes is made again from the runs, at 17 ns an id, be
 | change | before | after |
 | --- | --- | --- |
 | One guide | 34 | 33 |
-| The same with 800 million rows, in turn, with tags and entries | 415 | 367 |
+| The same with 800 million rows, and with tags and entries; minutes apart, on a busier machine | 415 | 367 |
 | The guide is filled while a table is saved, and not from the file | 19 | 9 |
 | Values are parted by producer as they come, and sorted by digits; code for BMI2 and AVX2 | 28 | 17 |
 | Claims stay squeezed until a thread reads them, and ids are not sorted | 25, with 9 on the loop | 16 |
@@ -59,6 +59,7 @@ Saving a table of 12 million claims went from 43 ns a claim to 28. Linking it, a
 | --- | --- | --- |
 | 10 million rows | 2.62, 2.84, 2.88 | 2.16, 2.35, 2.38 |
 | 800 million rows, on ext4 | 3.29 | 2.68 |
+| The same on tmpfs, first holders only, under `perf` | 2.97 | 2.34 |
 
 ## Standbys were answering half of the questions
 
