@@ -226,6 +226,28 @@ def test_garbage_that_comes_back_goes_again_with_no_check(budget, collections):
     simulate(0, story, [*SMALL_PARTS, (tidying, "PATROLLED_ENTRIES", budget)])
 
 
+def test_after_a_restart_each_collection_lists_only_some_old_epochs_and_calls_for_the_next():
+    async def story(world):
+        lab = await Lab.open(world)
+        await lab.rounds(3)
+        before = dict(world.objects.stored)
+        for _ in range(3):
+            await collect(lab.other)
+        back, runs = before.keys() - world.objects.stored.keys(), 0
+        world.objects.stored |= before
+        lab.other.engine = replace(lab.other.engine, lives=lambda: asyncio.sleep(0, [Life(7, True)]))
+        await collect(lab.other)
+        assert pack.split(lab.dropped.id)[0] in world.objects.stored
+        while keys.UNFREED in world.refs.entries and (runs := runs + 1) < 20:
+            await asyncio.sleep(3600)
+            await full.collect_if_due(lab.other.engine)
+        assert 1 < runs < 20 and back.isdisjoint(world.objects.stored)
+        await lab.verify()
+
+    small = (tidying, "PATROLLED_ENTRIES", 0), (tidying, "DOUBTED_ENTRIES", 1), (untidy, "_EPOCHS_A_NOTE", 3)
+    simulate(0, story, [*SMALL_PARTS, *small])
+
+
 async def _nothing(*_):
     pass
 

@@ -172,7 +172,7 @@ class _Collection:
             await self._enter(UNDECIDED)
             start = await epochs.open_next(self._refs)
         await (tidier := Tidier(self._engine, tally)).run(range(max(1, last.epoch), start.epoch))
-        unfreed = None if misses(self._objects) == missed else b""
+        unfreed = b"" if misses(self._objects) != missed or tidier.has_left_doubts else None
         async for page in keys.pages(self._refs, records.UNHELD):
             await keys.write_in_lanes(self._refs, ((k, None) for k, e in page if e.revision < start.revision))
         seconds = asyncio.get_running_loop().time() - began

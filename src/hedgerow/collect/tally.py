@@ -66,7 +66,7 @@ class Tally:
     async def doubt_old_epochs(self, before: int) -> None:
         """Any may have garbage if the counts are new, or if a machine may have come with an old disk."""
         if await self.counts.get([_MACHINES]) != [machines := await untidy.machines(self._engine)]:
-            await untidy.note(self._engine.refs, range(1, before))
+            await untidy.note(self._engine.refs, range(1, before), untidy.DOUBT)
             self.counts.update({_MACHINES: machines})
 
     async def count(self, before: int, heads: Collection[str]) -> None:

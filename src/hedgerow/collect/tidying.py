@@ -14,6 +14,8 @@ from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import map_limited
 
 _EPOCHS_AT_ONCE = 64
+DOUBTED_ENTRIES = 1_000_000
+"""Of the epochs that are only in doubt, a collection lists the newest, with about this many entries of the log."""
 PATROLLED_ENTRIES = 1000
 _NEW_A_PATROLLED = 8
 _ENTRIES_A_LISTING = 16
@@ -23,6 +25,7 @@ _ENTRIES_A_LISTING = 16
 class Tidier:
     def __init__(self, engine: Engine, tally: Tally) -> None:
         self.freed = 0
+        self.has_left_doubts = False
         self._engine = engine
         self._tally = tally
         self._upkeep = Names()
@@ -33,6 +36,8 @@ class Tidier:
         engine, missed = self._engine, misses(self._engine.objects)
         notes = await keys.suffixes(engine.refs, keys.UNTIDY)
         listed = {name: decode(entry.value, type=list[int]) for name, entry in notes.items()}
+        listed = await self._affordable(listed)
+        self.has_left_doubts = len(listed) < len(notes)
         self._noted = {epoch for each in listed.values() for epoch in each if epoch < new.stop}
         stored = await engine.objects.epochs()
         await self._patrol([epoch for epoch in stored if 0 < epoch < new.start], new)
@@ -46,19 +51,30 @@ class Tidier:
             await self._delete_unopened(epoch)
         if misses(engine.objects) != missed:
             return await untidy.note(engine.refs, new)
-        done = ({keys.UNTIDY + name: notes[name].revision} for name in notes if listed[name][-1] < new.stop)
+        done = ({keys.UNTIDY + name: notes[name].revision} for name in listed if listed[name][-1] < new.stop)
         await map_limited(lambda guard: engine.refs.commit(guard, dict.fromkeys(guard)), done, keys.LANES)
+
+    async def _affordable(self, notes: dict[str, list[int]]) -> dict[str, list[int]]:
+        chosen = {name: epochs for name, epochs in notes.items() if not name.endswith(untidy.DOUBT)}
+        left = DOUBTED_ENTRIES
+        for name in sorted(notes.keys() - chosen.keys(), key=notes.__getitem__, reverse=True):
+            if left > 0:
+                chosen[name] = notes[name]
+                left -= await self._cost(notes[name])
+        return chosen
+
+    async def _cost(self, epochs: list[int]) -> int:
+        return _ENTRIES_A_LISTING * len(epochs) + sum(map(len, await self._tally.spans(epochs)))
 
     async def _patrol(self, old: list[int], new: range) -> None:
         """Take some old epochs for untidy, since a late put or an old disk brings garbage back with no note.
 
         One that is too large for what is left is taken by lot, so that the mean cost holds.
         """
-        spans = self._tally.spans
-        left = max(PATROLLED_ENTRIES, sum(map(len, await spans(new))) // _NEW_A_PATROLLED)
+        left = max(PATROLLED_ENTRIES, sum(map(len, await self._tally.spans(new))) // _NEW_A_PATROLLED)
         start = random.randrange(len(old)) if old else 0
         for epoch in old[start:] + old[:start]:
-            cost = _ENTRIES_A_LISTING + sum(map(len, await spans([epoch])))
+            cost = await self._cost([epoch])
             if random.randrange(cost) >= left:
                 return
             self._noted.add(epoch)

@@ -13,11 +13,13 @@ from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import MAP, Refs
 
 _EPOCHS_A_NOTE = 256
+DOUBT = "?"
+"""It ends the key of a note that rests on no sign of garbage, and so can wait."""
 
 
-async def note(refs: Refs, epochs: Iterable[int]) -> None:
+async def note(refs: Refs, epochs: Iterable[int], ending: str = "") -> None:
     """A note that is repeated takes no more room."""
-    await keys.write_paced(refs, _notes(epochs, "").items())
+    await keys.write_paced(refs, _notes(epochs, ending).items())
 
 
 async def machines(engine: Engine) -> int:
