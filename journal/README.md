@@ -141,6 +141,9 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [counting-links](counting-links.md) | A full collection counts links. | Stands |
 | [backups-that-build-on-the-last](backups-that-build-on-the-last.md) | A backup joins small objects, and builds on the last run. | Stands |
 | [checking-by-epochs](checking-by-epochs.md) | A check goes back a few epochs at a time. | Stands |
+| [dividing-upkeep](dividing-upkeep.md) | One front follows the links, and the others vouch for packs. | Stands |
+| [shelving-the-log](shelving-the-log.md) | The records of 1,024 old blocks lie in one object. | Stands |
+| [rounds-that-keep-up](rounds-that-keep-up.md) | A round of the collector waits for no chore. | Stands |
 
 ## Serving
 
@@ -196,6 +199,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [read-cliffs](read-cliffs.md) | Tiny writes and unread columns do not slow a read. | Stands |
 | [pages-of-the-log](pages-of-the-log.md) | Scattered rows read a page of the log each. | Stands |
 | [bundles](bundles.md) | Scattered values are cached in row order. | Stands |
+| [compacting-small-rows](compacting-small-rows.md) | Small segments of rows are copied into large ones. | Stands |
 | [shared-filters](shared-filters.md) | A filter is fitted to its columns, bounded, and evaluated once for all readers. | Stands |
 | [batches](batches.md) | A batch's number names its window. | Stands |
 | [loaders](loaders.md) | A dataset finds its loader among its callers. | Stands |

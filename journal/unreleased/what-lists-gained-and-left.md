@@ -38,4 +38,4 @@ These runs end before the collector has archived an op id. After that [every cal
 - The pause after a share of the index is lost [grows with its keys and the log](a-lost-share-answers-early.md).
 - After slow puts, a hung disk can cost one up to 15 s in the simulator.
 - With one call in 50 lost, 3 of 33 simulated histories never land one merge, since any lost read ends a try.
-- Nothing rebuilds a [shelf](shelving-the-log.md) that is lost beyond the promise.
+- Nothing rebuilds a [shelf](../shelving-the-log.md) that is lost beyond the promise.
