@@ -35,7 +35,7 @@ The largest part was a loop: a slow machine makes puts go to a spare or take a l
 
 | change | alone |
 | --- | --- |
-| **At a peak, a keeper tidies one batch in 30 s.** The work is put off, and not saved. What is out of place is as safe as the rest. | 0.43 without. On a quiet machine little is out of place. |
+| **At a peak, a keeper tidies one batch in 30 s.** The work is put off, and not saved. What is out of place is as safe as the rest. At first its own gifts counted as a peak, and slowed it in an idle cluster. | 0.43 without. On a quiet machine little is out of place. |
 | **The keeper drops a log's pages from the cache behind a stream of writes,** after 4 s and 128 MiB. Appends then use those pages again. | 0.41 without. Getting pages fell from 19% of `blobs` to 12. |
 | **A holder syncs the rounds of several fronts together.** A round that has waited lets it wait a quarter as long, and 20 ms at most on 13 nodes. | 0.41 without, and a write was 20 ms quicker |
 | The scrub goes in the log's order, and reads 2 MiB at a time into one buffer | It had 26% of a keeper's samples, and now takes 9% of its CPU. |
@@ -55,6 +55,10 @@ Each run's files stayed while there was room, so that the next met fresh memory.
 
 With all changes, at about 900 cycles a second, `blobs` took 2.0 and keepers 1.3. **The aim of 1 ms for keepers is missed.** About two fifths of it make and send runs and bundles, and a quarter lists the disk.
 
+**On 13 separate machines** with 800 million rows, at `516f29b1`, `blobs` took 6.7 and 6.1 ms and keepers 1.5 and 1.4, at 1,286 and 1,563 cycles a second. These are single runs on other machines than before, with other work on fronts too. **So both aims are missed there.**
+Those runs were bound by waiting. In their writes of over a second, a put took 0.37 s: about 0.14 for its round, by arithmetic, and the rest for the slowest holder. Two machines lost a third of their time to the host, and there is one spare.
+Rounds of half the length would take about 60 ms off a write, for up to 2 ms more CPU a cycle. That is untried, and only separate machines can judge it.
+
 **What it costs.** After a large import, a first scan reads from the disks, though memory might have held it all. Under 8 MiB a second on a node, nothing is dropped.
 Part of that gain is particular to virtual machines, where the host must first supply a page.
 
@@ -72,7 +76,7 @@ In the simulator, with 15 machines, the slowest put beside two paused holders to
 
 One coded object for a round would save the work for each fragment and for each pack: about 18 records a cycle, at an estimated 30 µs in all processes together. It would save no call, sync, page or byte of TLS, and those are the rest.
 Nor would it spare the tidying, whose objects would grow. On 13 machines it would cut 21 kB of a cycle's 1,640, by coding a segment of 95 kB with six pieces for three or four. On 31 it would cut about 130 of 1,740.
-That does not pay for compaction, and a new repair, `check` and backup.
+Holders still take over the 5 ms on separate machines at which stripes were to be built, but that would not bring them under it. Nor does it pay for compaction, and a new repair, `check` and backup.
 
 ## Failed, or left
 
