@@ -47,6 +47,26 @@ The warden could have divided the lost share in the map instead. That needs no p
 | Before | 3.1, 3.5, 3.7 | 11.3, 10.5, 14.2 | 12.4, 11.6, 16.5 |
 | All four changes | 2.9, 3.5, 3.0 | 5.9, 7.1, 5.8 | 6.2, 7.4, 6.3 |
 
+The changes were not timed one by one.
+
+**On 13 machines,** with 1.05 billion rows and two shares lost, in one run: an old op id took 7.2 s, a branch 8.6, a scan 10.3, **a look-up 14.0 and a write with its merge 16.3.** So the aim of 15 s is still missed.
+
+| seconds | what the write waited for |
+| --- | --- |
+| 0 to 5.5 | The processes' start, and an election |
+| to 8.0 | The store, and the ends of 28 runs |
+| to 12.7 | Each holder's tags |
+| to 15.3 | Entries, the 5,000 old rows from seven fragments each, and its own puts |
+| to 16.3 | The merge |
+
+**A holder fetched about 600 MB, and not 300.** A third of a run's tags is only three parts, and its edges and its spilled tags each cost a whole one. The seven sources sent 130 to 170 MB/s each, while some were nine tenths busy, and every read needs all of them.
+
+| not built | by arithmetic |
+| --- | --- |
+| Parts of 2 MiB, or of 1 | 19 or 28% fewer bytes, and two or four times the names in the catalog |
+| Dealing runs, and not slots | Nearly no waste, but a search must then leave out the others' runs |
+| Parts below `malloc`'s threshold of 4 MiB | Joining one takes 0.4 ms, and not 1.7, as measured alone |
+
 ## Holders that cannot call out
 
 They answered the warden, so only 30 rounds without progress replaced them, and writes waited for 34 s. Now the warden asks a holder that stands still to read the map, and counts it as silent if it says that it cannot.
