@@ -1,6 +1,6 @@
 # What is left in a front
 
-**Problem.** Fronts were a cycle's largest cost, and the aim was to halve them. With TLS and several fronts a node, [handing writers over](handing-writers-over.md) does that. Without TLS **the aim is missed:** [huge pages](huge-pages-after-a-fork.md) and the trims below give about a tenth.
+**Problem.** Fronts were a cycle's largest cost, and the aim was to halve them. With TLS and several fronts a node, [handing writers over](handing-writers-over.md) does that. Without TLS **the aim is missed:** [huge pages](huge-pages-after-a-fork.md) and the trims below give a twentieth to a tenth on quiet cores.
 
 **Method.** A timer on the loop's CPU clock sampled Python's stack and the native address together. To compare two trees, the nodes of one cluster ran one each, at the same time, and then swapped.
 
@@ -34,3 +34,10 @@ Together, in ms of a front a cycle: 1.87 and 2.10 became 1.77 and 2.05 with 100 
 | XXH3 for the digest in an op record | About 2% of a front, for a new stored form and a second hash at each replay of an old record. |
 | Attaches by address | Only a worker that has just read its rows has their addresses, and that read costs more than the look-up that it would spare. The benchmark's workers read nothing. By the profile, a front would save under a tenth. |
 | A leaner client | A cycle on TLS takes it 2.8 ms: a quarter to encode pages, a fifth to send them, and the rest spread over four requests. |
+
+## Why a delete takes 150 ms on 13 machines
+
+It makes one commit, but only after its op id has been sought in the archive. A branch and a merge wait likewise, and a write hides that behind its put.
+By the code and a few lines of the slow log: about 25 ms while a front gathers op ids, 35 to 50 for the index's answer, and 90 for the commit. This was not traced.
+
+Gathering for 15 ms in place of 50 would take about 50 ms off a cycle, for three times the calls to one loop, which we estimate to cost as much as it gains. Sending the op ids in step with the leader's early round might save nearly as much for few more calls. Neither was tried, since only separate machines can judge them.
