@@ -13,6 +13,17 @@
 All that a subset leaves out is still marked as contested, but now by arrays, a leaf of 4,096 segments at a time. Its removals are found among the contested segments alone.
 So a small subset still opens every leaf. One shared leaf could stand for them all, but the search for removals would then need a list of its own.
 
+`benchmarks/curating.py` ran in turn with 0.8.0 on a quiet machine, before filters could skip segments. Medians of three, with the worst in brackets:
+
+| seconds, at 2 and 20 million rows | 0.8.0 | now |
+| --- | --- | --- |
+| 200 rows by a new filter, in a cluster | 2.7, 25 | 0.26, 0.59 (0.63) |
+| In a folder, as its process's first call | 2.1, 17 | 0.35, 0.91 (1.8) |
+| Once the filter is answered, in a cluster | 2.6, 23 | 0.051, 0.10 (0.12) |
+| In a folder | 1.6, 15 | 0.063 (0.18), 0.095 (0.15) |
+| By the command line, in a cluster | 3.2, not run | 0.55, 0.76 (0.94) |
+| 100 ids after 12,000 and 120,000 merges, in a cluster | 7.5, not run | 0.058, 0.088 (0.11) |
+
 ## Dividing a large one
 
 | who asks the others | verdict |

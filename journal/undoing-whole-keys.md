@@ -24,9 +24,38 @@ The counts of a key's columns will not do as a premise: they miss a new key, and
 So a manifest's `counts` has a count of commits for each producer. Premises and reservations already compared counts, and needed no change.
 A plan that format 5 kept would not raise it, so those are dropped as their packs are read.
 
+## Each change's gain
+
+In a folder of 2 million rows, on a busy machine, on the data that the work was tuned on.
+
+| change | seconds before | after |
+| --- | --- | --- |
+| Erasing without reading, counting pages, and the reach from segments, together | 7, on the quiet machine | 0.13 |
+| Joining segments by their words, with no array of addresses | 0.13 | 0.05 |
+| Not asking the index for the rivals of a scattered key's removals | 1.26 | 0.28 |
+| Taking the rest by groups of segments, after 1,000 rows were removed | 4.0 | 1.1 |
+| Merging such a removal unread | 1.2 | 0.2 |
+
+## Against the targets
+
+`benchmarks/curating.py`, with another seed, in turn with 0.8.0 on a quiet machine. Medians of three, with the worst in brackets. Each merge is its process's first.
+
+| seconds | 0.8.0, 2 million | 2 million | 20 million |
+| --- | --- | --- | --- |
+| Merge, then revert, in a cluster | 0.24, 8.4 | 0.078, 0.096 (0.097) | 0.050, 0.72 (0.85) |
+| In a folder | 0.11, 7.1 | 0.029, 0.083 (0.11) | 0.016, 0.95 (1.1) |
+| By the command line, in a cluster | 0.55, 8.6 | 0.43, 0.70 | 0.38, 1.3 |
+| Merging a detach, in a cluster | 1.2 | 0.15 | 1.3 |
+| The slowest job beside a revert, and a scattered detach, in a folder | 7.8, 1.8 | 0.13, 0.33 | 0.34, 0.47 (0.52) |
+| The same in a cluster | | | 0.04, 0.05 (0.08) |
+
+A revert within 10 times its merge is met at 2 million, and missed at 20: it is 14 times in a cluster and 59 in a folder, or 31 and 125 against a warm merge.
+A merge in bulk costs by the leaf, and this by the segment: 35 to 50 ns a value, or half a minute at 800 million. Only a form with no object for each 65,536 values could close that.
+
 ## What the tests found
 
 - The first version kept its expectations in a dictionary by version. Where a revert's branch was at the commit's parent, one overwrote the other. The test that switches `whole_commits` off caught it.
-- The ordinary histories are so contested that they seldom erase a whole segment. `test_whole_keys_against_model.py` has histories that do, and fails unless each short cut is taken.
+- 270 ordinary histories erased whole segments 185 times, but no revert joined several. `test_whole_keys_against_model.py` has histories that do, and fails unless each short cut is taken.
   `pytest -p whole_segments` holds every short cut to the long way, under any tests.
+- One of 80 such histories disagreed with the model, under 0.8.0 too. The model took a branch that was deleted and made again for the same line, and so for a trunk that had been merged down. It now tells them apart.
 - With the new premise dropped, the simulator finds a wrong commit at its first seed.

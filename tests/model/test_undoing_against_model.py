@@ -80,7 +80,8 @@ class History:
     def __init__(self, store, other_store, id_count):
         self.store, self.other_store, self.ids = store, other_store, [f"s{i:03}" for i in range(id_count)]
         self.heads, self.points, self.writes, self.answers, self.told = {}, [], [], [], []
-        self.forks = 0
+        self.forks, self.lines = 0, {}
+        """A branch that is deleted and made again is another line."""
         store.create_branch("main")
         self.heads["main"] = Point(store.snapshot("main").id, Content(line="main"))
         for name in BRANCHES[1:]:
@@ -116,7 +117,7 @@ class History:
 
     def fork(self, name, point):
         self.store.create_branch(name, source=point.id)
-        self.heads[name] = point
+        self.heads[name], self.lines[name] = point, f"{name} {self.forks}"
         self.told.append(f"{name} starts at {self.label(point)}")
         return name
 
@@ -340,7 +341,7 @@ class History:
             assert self.store.snapshot(name).id == head.id
             return None
         assert isinstance(answer, Commit)
-        content.line = name
+        content.line = self.lines.get(name, name)
         self.heads[name] = point = Point(answer.id, content, (head, *merged))
         self.points.append(point)
         self.told[-1] += f" = {self.label(point)}"
