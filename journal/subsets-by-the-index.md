@@ -34,3 +34,6 @@ So a small subset still opens every leaf. One shared leaf could stand for them a
 
 The front goes through the parts as it would alone, and takes each from the board if it is there. Its requests only prompt others to get ahead, and no reply is used. So there is no protocol to get wrong: a helper that stalls costs the 5 s of its claim.
 Each helper must first build the set of chosen rows, which is not divided. It does that before it takes a turn, since the filter's parts need turns too.
+
+For 90% of 2.5 million rows on three nodes, the busiest front did 41 to 53% of the fronts' work, on a busy machine. For 90% of 20 million, the cluster took 4.9 s and a folder 6.8.
+The gain of dividing was not timed by itself.
