@@ -1,7 +1,7 @@
 # One guide for all runs
 
 **Problem.** The index took 5.9 ms a cycle on 13 local nodes, and 10 to 11 on 13 machines with 800 million rows. There `perf` gave 14% to [guides](guides-to-runs.md), 12 to tags and entries, 9 to values, and 10 to tables.
-The aim was 2.5 ms at any size. **It is missed:** see the last table.
+The aim was 2.5 ms at any size. **It is missed:** those machines now take about 7.
 
 ## The limits
 
@@ -71,7 +71,10 @@ Now a call is compared with those that went to the other shares with it, and wha
 
 A loop used to give native work 0.3 of its time, whatever else it had to do. Now it keeps such work only while it is under half busy in all. In that benchmark, with 100 million rows and two cores, a first holder kept up with 3,200 cycles a second, at 76 µs on its loop. Before, it made 2,808. Messages come on top.
 
-CLUSTER
+## In a cluster
+
+On 13 machines with 800 million rows the index took 6.8 ms at 1,286 cycles a second, and 7.3 at 1,563. Its busiest loop computed for 51% of the time, which is the limit above, and was queued for 24%.
+Those were other machines than gave 10 and 11, and `blobs` fell as far, so not all of that is this work's. The largest holder had 6.2 GB mapped.
 
 ## What failed, and what was not built
 
