@@ -123,7 +123,7 @@ class Spans:
 
     def _stream(self, numbers: Sequence[int], step: int) -> Iterator[tuple[int, bytes]]:
         lots = [list(numbers[at : at + step]) for at in range(0, len(numbers), step)]
-        for found in prefetch(self._bits, lots, 4) if len(lots) > 1 else map(self._bits, lots):
+        for found in prefetch(self._bits, lots, 4, 8) if len(lots) > 1 else map(self._bits, lots):
             yield from found.items()
 
     def _before(self) -> I64:

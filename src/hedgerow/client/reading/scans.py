@@ -24,11 +24,13 @@ _SAMPLE_BYTES = 32 << 20
 _JOINED_BYTES = 1 << 30
 _TAKES_AT_ONCE = 4
 _FEW_ROWS = 16
+_FEW_NARROW_ROWS = 1024
 _SPARSEST_SIFT = 16
 
 
 def filtered(source: Source, schema: pa.Schema, groups: Iterable[Group]) -> Iterator[pa.RecordBatch]:
     columns, is_narrow = schema.names, are_narrow(schema)
+    few = _FEW_NARROW_ROWS if is_narrow else _FEW_ROWS
 
     def sift(group: Group) -> pa.Table | I64:
         """The rows, or else their positions."""
@@ -47,13 +49,13 @@ def filtered(source: Source, schema: pa.Schema, groups: Iterable[Group]) -> Iter
         if is_read:
             yield from chain.from_iterable(map(pa.Table.to_batches, found))
         else:
-            yield from source.at((part for each in found for part in _sized(source, columns, each)), columns)
+            yield from source.at((part for it in found for part in _sized(source, columns, it, few)), columns)
 
 
-def _sized(source: Source, columns: list[str], positions: I64) -> Iterator[I64]:
-    """Divide positions into batches, by the sizes of the first pieces among which they lie."""
-    if len(positions) <= _FEW_ROWS:
-        return _split([positions], _FEW_ROWS)
+def _sized(source: Source, columns: list[str], positions: I64, few: int) -> Iterator[I64]:
+    """Divide more than a `few` positions into batches, by the sizes of the first pieces among which they lie."""
+    if len(positions) <= few:
+        return _split([positions], few)
     start = int(positions[0])
     stop = min(int(positions[-1]) + 1, start + BATCH_ROWS)
     pieces = source.session.call(messages.ListPieces(source.commit, start, stop, columns))

@@ -55,7 +55,7 @@ class Bundles:
             return await self._segments.gather(runs, len(within), types)
         stored = runs.expanded(len(within))
         present = np.flatnonzero(stored != 0)
-        found = await self._near(producer, within.addresses[present], types)
+        found = await self._near(producer, *[within.addresses[present]] * 2, types)
         return await self._completed(found, _pick(within, _addresses(found), stored), stored, types)
 
     async def standing(
@@ -67,7 +67,8 @@ class Bundles:
         find: Callable[[RowSet], Awaitable[Sequence[tuple[str, Types, Runs]]]],
     ) -> dict[str, pa.Array]:
         """These rows' values. It must `find` only those that no bundle has from a segment whose values all `stand`."""
-        found, columns = await self._near(producer, within.addresses, types), dict[str, pa.Array]()
+        found = await self._near(producer, within.words << 6, within.words << 6 | 63, types)
+        columns: dict[str, pa.Array] = {}
         entered, unsure, doubted = _addresses(found), NO_SEGMENTS, []
         if not (await stand(np.frombuffer(_scattered.numbers_in(entered), np.int64))).all():
             rows, numbers = map(np.concatenate, zip(*entered, strict=True))
@@ -119,13 +120,13 @@ class Bundles:
         data = await self._objects.get(part.object, span)
         return decode_pages(_schema(bundle.schema), pages, data)
 
-    async def _near(self, producer: str, rows: I64, types: Types) -> list[Entries]:
-        """The entries for these rows that can be read, and some for their neighbours."""
-        low, high = int(rows[0]), int(rows[-1])
+    async def _near(self, producer: str, lows: I64, highs: I64, types: Types) -> list[Entries]:
+        """The entries that can be read for the rows from each low address to its high one, and some others."""
+        low, high = int(lows[0]), int(highs[-1])
 
         async def read(source: tuple[Bundle, Part]) -> list[Entries]:
             try:
-                pages = await self._pages_near(*source, rows)
+                pages = await self._pages_near(*source, lows, highs)
             except Unavailable as error:
                 logger.info("a bundle of %r cannot be read: %s", producer, error)
                 self._lists.discard(_list_key(producer))
@@ -143,9 +144,9 @@ class Bundles:
         ]
         return [each for found in await map_eagerly(read, sources, 8) for each in found]
 
-    async def _pages_near(self, bundle: Bundle, part: Part, rows: I64) -> list[Entries]:
+    async def _pages_near(self, bundle: Bundle, part: Part, lows: I64, highs: I64) -> list[Entries]:
         directory = await self.directory(part)
-        holding = rows.searchsorted(directory["low"]) < rows.searchsorted(directory["high"], "right")
+        holding = highs.searchsorted(directory["low"]) < lows.searchsorted(directory["high"], "right")
         pages = {page: self._pages.get((part.object, page)) for page in np.flatnonzero(holding).tolist()}
         for run in _consecutive([page for page, entries in pages.items() if entries is None]):
             entries, counts = await self.pages(bundle, part, directory[run.start : run.stop])

@@ -73,8 +73,9 @@ class Passing:
         known = await answers.tallies(self.name, self.parts)
         if len(known) == self.parts:
             return known
-        await self.check()
         starts, earlier = await self._start()
+        self._is_checked |= bool(starts)  # Only a filter that suits these types leaves a hint.
+        await self.check()
         taken = await earlier.tallies(self._engine, self._span, rows) if earlier else {}
         if self.parts - len(known | taken) > _FEW_SPANS or not taken:
             known |= dict.fromkeys((await self._skipper.empty_spans(self._span)).tolist(), 0)
