@@ -10,6 +10,7 @@ from collections import Counter
 from contextlib import suppress
 from math import nan
 
+import in_bulk
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -107,6 +108,9 @@ def kept(snapshot, where, table=None):
 @pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "3"))))
 def test_filters_keep_what_they_keep_of_a_scan(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(filter, "SPAN_ROWS", [16, 37, 1000][seed % 3])
+    monkeypatch.setattr(skipping, "SPAN_ROWS", 32)
+    for module, name, value in in_bulk.IN_BULK if seed % 2 else ():
+        monkeypatch.setattr(module, name, value)
     monkeypatch.setattr(passing, "_LEAST_GAP", 2)
     monkeypatch.setattr(passing, "_NEAR", 3)
     monkeypatch.setattr(skipping, "LEAST_ROWS", 2)

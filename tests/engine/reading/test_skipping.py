@@ -32,6 +32,7 @@ def rows(start, count):
 def tested(tmp_path, monkeypatch):
     """Gives how many rows of main pass a filter, and how many were tested. Each time it opens the folder anew."""
     monkeypatch.setattr(filter, "SPAN_ROWS", SPAN)
+    monkeypatch.setattr("hedgerow.engine.reading.skipping.SPAN_ROWS", SPAN)
     monkeypatch.setattr("hedgerow.engine.reading.passing._LEAST_GAP", 100)
     counts, masks, links = [], Passing._masks, []
     monkeypatch.setattr(
@@ -85,6 +86,20 @@ def test_a_later_commit_tests_only_the_segments_that_changed(main, tested):
     assert tested(where) == (count, SEGMENT - 1)
     main.import_rows(rows(ROWS + 10, 10))
     assert tested(where) == (count, 10)
+
+
+def test_the_commit_that_answered_first_may_have_been_collected(main, tested, tmp_path):
+    store, where = hedgerow.connect(tmp_path / "store"), "field('p/x') == 1"
+    main.attach("p", {"id": ["1"], "x": [1]})
+    store.create_branch("gone", "main").attach("p", {"id": ["2"], "x": [1]})
+    gone = store.snapshot("gone")
+    assert gone.count(where=where) == 2
+    store.delete_branch("gone", force=True)
+    for _ in range(3):
+        store.gc()
+    with pytest.raises(hedgerow.NotFound):
+        store.snapshot(gone.id).scan().read_all()
+    assert tested(where)[0] == 1
 
 
 def test_positions_are_found_across_leaves_with_and_without_rows(main, tmp_path):

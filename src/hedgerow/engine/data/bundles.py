@@ -55,7 +55,8 @@ class Bundles:
             return await self._segments.gather(runs, len(within), types)
         stored = runs.expanded(len(within))
         present = np.flatnonzero(stored != 0)
-        found = await self._near(producer, *[within.addresses[present]] * 2, types)
+        rows = within.addresses[present]
+        found = await self._near(producer, rows, rows, types)
         return await self._completed(found, _pick(within, _addresses(found), stored), stored, types)
 
     async def standing(

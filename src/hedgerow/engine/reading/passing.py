@@ -121,7 +121,7 @@ class Passing:
         passed, untested = np.zeros(len(rows), bool), np.ones(len(rows), bool)
         if earlier := (await self._start())[1]:
             await earlier.fill(self._engine, self._span, rows, passed, untested)
-        await self._skipper.rule_out(number, rows, untested)
+        await self._skipper.rule_out(rows, untested)
         for done, stop in _stretches(untested):
             while done < stop:
                 if turn.is_over():

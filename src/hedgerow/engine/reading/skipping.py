@@ -1,8 +1,8 @@
 """Finding the segments of rows in which no row can pass a filter, by the statistics of their columns.
 
 No write computes statistics. The first filter that could use a segment's does, and posts them on the board. They cover
-the whole segment, and so hold for every commit, whatever its mask. A column's parts are numbered by the spans that
-needed them. That only says where to look: each row of a part names its segment.
+the whole segment, and so hold for every commit, whatever its mask. A column's parts are numbered by where the rows that
+needed them lay. That only says where to look: each row of a part names its segment.
 """
 
 from contextlib import suppress
@@ -12,6 +12,7 @@ import pyarrow as pa
 from blake3 import blake3
 from xxhash import xxh32_intdigest
 
+from hedgerow import values
 from hedgerow.engine.coordination import turns
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
@@ -20,10 +21,10 @@ from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.scan_order import Held, held_between
 from hedgerow.errors import Unavailable
 from hedgerow.filters import statistics
-from hedgerow.filters.bits import are_narrow
+from hedgerow.filters.bits import SPAN_ROWS, are_narrow
 from hedgerow.filters.filter import Filter
 from hedgerow.format.claims import I64, Mask
-from hedgerow.format.segment import encode_type
+from hedgerow.format.segment import Segment, encode_type
 from hedgerow.format.states import CHECK_SHIFT, ROWS
 from hedgerow.util.tasks import map_eagerly, offload
 
@@ -57,7 +58,7 @@ class Skipper:
         opened, closed = (np.bincount(each, minlength=-(-rows // span) + 1) for each in ends)
         return np.flatnonzero(np.cumsum(opened - closed)[:-1] == 0)
 
-    async def rule_out(self, number: int, rows: range, untested: Mask) -> None:
+    async def rule_out(self, rows: range, untested: Mask) -> None:
         """Clear the rows of this span that cannot pass. It computes the statistics that are lacking."""
         if not self._columns or np.count_nonzero(untested) < LEAST_ROWS:
             return
@@ -66,6 +67,7 @@ class Skipper:
         wanted = np.logical_or.reduceat(untested, starts) & (held.states & ROWS >= LEAST_ROWS)
         wanted &= held.states >> CHECK_SHIFT != 0
         if wanted.any():
+            number = rows.start // SPAN_ROWS
             found = {name: await it.of(number, held.take(wanted)) for name, it in self._columns.items()}
             untested &= np.repeat(await self._may_pass(held, found), np.diff(starts, append=len(rows)))
 
@@ -110,15 +112,8 @@ class _Column:
         )
         segments = await engine.segments.entries(lacking.numbers.tolist())
 
-        async def summarize(name: int) -> pa.RecordBatch:
-            with suppress(Unavailable):  # The filter may not need the page that cannot be read.
-                read = await engine.segments.read(segments[name >> _CHECK_BITS], {self._name: self._type})
-                return _named(
-                    name, await offload(read[self._name].nbytes, statistics.summary, read[self._name])
-                )
-            return self._none
-
-        if not any(map(len, made := await map_eagerly(summarize, _names(lacking).tolist(), 8))):
+        made = await map_eagerly(lambda it: self._summarize(it, segments), _names(lacking).tolist(), 8)
+        if not any(map(len, made)):
             return known
         is_used = np.isin(known["segment"].to_numpy(), names)
         known = _joined([known.filter(is_used), known.filter(~is_used)[-_OTHERS_A_PART:], *made])
@@ -126,6 +121,16 @@ class _Column:
         await engine.answers.post(self._question, number, Part(xxh32_intdigest(data), data))
         await turns.step()
         return known
+
+    async def _summarize(self, name: int, segments: dict[int, Segment]) -> pa.RecordBatch:
+        """The rows that a commit lacks need not be readable, or be of a type that fits."""
+        segment, reader = segments[name >> _CHECK_BITS], self._engine.segments
+        with suppress(Unavailable):
+            stored = (await reader.types(segment)).get(self._name, self._type)
+            if values.unify(self._type, stored) == self._type:
+                (read,) = (await reader.read(segment, {self._name: self._type})).values()
+                return _named(name, await offload(read.nbytes, statistics.summary, read))
+        return self._none
 
     async def _part(self, number: int) -> pa.RecordBatch:
         part = await self._engine.answers.board.get(self._question, number)
