@@ -200,6 +200,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [pages-of-the-log](pages-of-the-log.md) | Scattered rows read a page of the log each. | Stands |
 | [bundles](bundles.md) | Scattered values are cached in row order. | Stands |
 | [compacting-small-rows](compacting-small-rows.md) | Small segments of rows are copied into large ones. | Stands |
+| [filters-that-skip](filters-that-skip.md) | A filter skips segments by statistics, and starts from another commit's answer. | Stands |
 | [shared-filters](shared-filters.md) | A filter is fitted to its columns, bounded, and evaluated once for all readers. | Stands |
 | [batches](batches.md) | A batch's number names its window. | Stands |
 | [loaders](loaders.md) | A dataset finds its loader among its callers. | Stands |

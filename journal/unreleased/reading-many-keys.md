@@ -1,6 +1,6 @@
 # Reading many keys
 
-> **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
+> **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files. Its scans [have since been ported](../filters-that-skip.md).
 
 **Problem.** With 50 scattered keys on a million rows, `get` of 1,000 ids took 1.3 s, and a scan was 12 to 17 times slower than with keys in import order. The targets were a fifth of the time, and 3 times.
 

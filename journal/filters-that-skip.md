@@ -1,0 +1,67 @@
+# Filters skip what cannot pass, and what was answered before
+
+**Problem.** A filter read every row, again for each commit, and a scattered key cost a search of the index for each value.
+At 20 million rows, counting one speaker took 14 times as long as in DuckDB, and as long again one commit later.
+
+**Method.** `benchmarks/queries.py`, with a seed that was not used in development. One node, the client and DuckDB share four cores of a quiet machine. The earlier commit wrote the data.
+The commits ran in turn, three times each. These are the ranges of the runs' medians, in ms. Each answer was compared with DuckDB's.
+
+| 20 million rows | before | after | DuckDB, or the repeat | times that | target |
+| --- | --- | --- | --- | --- | --- |
+| Count one speaker | 232 to 288 | 12 to 16 | 16 to 20 | 0.7 to 0.9 | 1 |
+| The same, first after a restart | 293 to 394 | **795 to 909** | | | |
+| That filter, one commit later | 254 to 322 | 10 to 18 | 3.8 | **2.7 to 4.9** | 2 |
+| A filter on a scattered key, one commit later | 2,010 to 2,850 | 9 to 15 | 4.7 to 6.1 | **2.0 to 2.5** | 2 |
+| Select 0.015% by a scattered key | 2,030 to 2,260 | 760 to 980 | 175 to 215 | **4.1 to 4.9** | 3 |
+| Its mean by language | 1,560 to 1,830 | 540 to 730 | 49 to 67 | **10 to 11** | 3 |
+| Select by a key in import order | 470 to 570 | 440 to 550 | 180 to 205 | 2.5 to 2.9 | |
+| The mean of a column by language | 267 to 300 | 269 to 305 | 49 to 63 | 4.7 to 5.5 | |
+
+| 2 million rows | before | after | DuckDB, or the repeat | times that |
+| --- | --- | --- | --- | --- |
+| Count one speaker | 37 to 44 | 15 to 19 | 5.5 | **2.7 to 3.6** |
+| That filter, one commit later | 34 to 39 | 10 to 13 | 2.8 to 3.9 | **3.3 to 3.8** |
+| A filter on a scattered key, one commit later | 191 to 230 | 9 to 13 | 4.0 to 5.7 | **2.2 to 2.8** |
+| Select by a scattered key | 241 to 354 | 165 to 191 | 28 to 32 | **5.2 to 6.8** |
+| Its mean by language | 259 to 401 | 158 to 236 | 10 to 12 | **15 to 21** |
+
+So one target is met, at the larger size. There are three changes, and each row above uses only one, but for the speaker one commit later, which uses the first two.
+
+## Statistics
+
+A segment of rows has, for a column, its least and greatest values. With one distinct integer or text in 16 rows or fewer, it also has a 32-bit fingerprint of each, since speakers' names are in no order.
+
+| where they live | result |
+| --- | --- |
+| In the segment's header | Every write pays, and old data gains nothing. A filter would still open each segment, which is most of what reading a narrow column costs. Not built. |
+| In the log's entry | Every write sends more bytes through the leader. Not built. |
+| In objects, made in the background | It reads every new segment, for columns that nobody may ask about. It would outlast a restart. Not built. |
+| On the board, from the first filter that can use them (chosen) | No write pays, and no stored form changes. That filter takes two to three times as long, and a cluster forgets them when it restarts. |
+
+A bound is compared by the filter's own fitting, so rounding, the zeros and exact integers need no second set of rules. Each rule proves that no row passes, and NaN or an unknown bound proves nothing.
+A filter that could fail on some row, as by a division, skips nothing: its refusal would depend on what the board held.
+
+Keys have no statistics. A row's value depends on the commit, and the scores that we know are spread evenly over every segment.
+
+## Another commit's answer
+
+Spans go by position, so one removed row moves them all, and a name for each span's content would miss. An entry for each segment would take a call to the board for each.
+Instead, the board names the last two commits that answered a filter. A new commit compares its tree with one of them, tests the segments whose rows or values differ, and copies the other bits to their new places.
+If the spans have not moved, one request gives the count. It still takes 9 ms or more, since it loads a commit, calls the board several times and tests the new rows. A repeat calls nobody.
+
+## Scattered keys
+
+A scan now trusts a bundle's entry if its segment is whole and not contested, as in [the earlier design](unreleased/reading-many-keys.md), whose code this is. The index is asked about the other rows.
+The profile is flat: zstd has a sixth of a front's time. Keys of text still go by the index.
+
+`tests/model/test_uncontested_values.py` holds that flag to the index, also in the folders of earlier releases. Once, the same check passed on 5,000 segments from the other model tests and the laws.
+
+## Why the mean is far off
+
+DuckDB itself takes 0.63 s of CPU to group 20 million rows by an Arrow column of text that is already in its memory. It takes 0.18 s from Parquet, and 0.13 s from an Arrow dictionary.
+So no reader that hands it plain text can be within 3 times. It needs dictionaries from the page to the client, and a dataset whose schema says so.
+
+## `count(*)`
+
+For `count(*)`, DuckDB asks an Arrow dataset for its first column, just as for `select id`. `hedgerow sql` hides a first column of nulls behind a view, and gives those from the count.
+`to_dataset()` cannot, since its users would see that column.
