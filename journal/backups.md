@@ -71,3 +71,20 @@ Marking from the heads, which was dropped above for its round trips, is now the 
   no longer needed. That reads nothing more from the store.
 - A backup that may not write to its folder and is slower than the writers, beside forced deletes and full collections, fails after 20 passes.
 - One process copies eight objects at a time.
+
+## What a run and a restore do, as of 0.9.0
+
+- If a run stops, run it again. Meanwhile the folder opens as the last whole backup, or raises `WrongStore` if there is none.
+- Each run verifies new objects, and files whose size or time has changed. It replaces what is missing or damaged, or fails.
+
+- Objects of up to 2 MiB are joined into files of about 64 MiB.
+
+- If the collector overtakes a run, the store keeps what it is copying until it ends. In a folder that takes the right to write.
+
+A run refuses with `WrongStore` if the folder backs up another store, or has the record of an op id that this store
+has lost, even after `accept-refs`. Keep that folder: it may have the only copy.
+Going back in time without losing an operation is no cause.
+
+If the restore stops, run it again. Until it ends, other requests raise `WrongStore`, and a write that began earlier starts again afterwards.
+Repeated on an unchanged store, it sends what is missing or damaged.
+Afterwards, make the tokens again. The first look-ups wait while the index is rebuilt.

@@ -65,3 +65,15 @@ so `fn` waits for that commit.
 When samples were given up on, every worker ends with `EnrichmentFailed`. Its `total` counts them, `failures` maps
 the first 1,000 ids to their reasons, and `report` is the worker's report. They stay missing, and the next run tries
 them again.
+
+## Overlap and failures, as of 0.9.0
+
+| argument | meaning |
+| --- | --- |
+| `overlap` | Commit a batch while `fn` has the next, and read up to three ahead if `fn` waits for them. It is on by default. In a folder, commits do not overlap an `fn` that keeps its processor busy. |
+
+| what happens | result |
+| --- | --- |
+| A worker is killed or paused. | Others take its batches after 8 s, or up to 60 s under overload. Two batches at most are computed again, or one with `overlap=False`. A live worker may take hours. In a folder, a paused commit holds up all writes. |
+| An input of `fn`, the payload or a column of `where` changes before the result lands. | The sample is computed again, if it still passes. If an input key has gone, or keeps changing, it waits for a later run. |
+| A node dies. | Workers carry on within about 10 s. |

@@ -39,3 +39,16 @@ A resubmission waits for the attempt that is running, and then gets its answer. 
 | In another process, for over 2 s | It waits while that process shows life, which it does every 2 s. After 3 s of silence it takes over. |
 | In another process, for under 2 s | Both run. If they take longer than 2 s, one gives way within about 2 s more. |
 | On a node that has left the client without an answer | It starts at once, so a failover loses no time, and gives way if the first shows life. |
+
+## What a caller sees, as of 0.9.0
+
+| what happens | did it take effect? | what to do |
+| --- | --- | --- |
+| One try gets no answer, and the next a refusal that is not saved. | Once, or never. | Nothing. The client stops the first try, and asks again. If it cannot, it raises `Unavailable`. |
+| `InvalidInput`, or `Unauthorized` or `WrongStore` alone | No, nor will an earlier call with that request which has ended. A copy of the job that is still running may yet land it. The refusal is not saved. | Remove the cause. The op id is still free. |
+| `Unauthorized` or `WrongStore`, which is `Unavailable` too | Not this try. But a token that is revoked, expired or not for the ref cannot stop an earlier one, nor can the wrong store. | Remove the cause, and resubmit `error.op_id`. A loop that retries `Unavailable` must catch these two first. |
+
+A refusal stops the tries under way of the same op id, ref and arguments, whatever their data. Their callers send them again until their `timeout`.
+A resubmission waits for a running attempt, and takes over after 3 s of silence.
+
+On a slow link, `timeout` counts from when the request last moved, and an answer that is arriving is never cut off. A transfer that is cut gets its `timeout` again, up to eight times.

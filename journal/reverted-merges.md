@@ -52,3 +52,17 @@ Passing over idle commits closed another hole in law 4: a job that retried its i
 
 One more wrong guess: that a revert's `segments` are its own. They also list the rows that it brings back, so that the collector keeps them, and a revert whose rows
 were back already seemed to be known to any branch that had those rows. It now lists only rows that really return.
+
+## Which sources are refused, as of 0.9.0
+
+| the `Conflict` (the first five arise in either direction) | what to do |
+| --- | --- |
+| A removal would take the very row or value that the other side imported or attached later. | `prefer` keeps that side's state. Work that is once left out is suppressed from then on, reruns included. |
+| The source's merge was reverted, with or without further commits, or it got that work from such a branch. | Revert the revert. |
+
+The last spares a source that got the work through the reverted merge, or has the revert. If the target already had the merged commit, only that commit and the named branch's further work are refused.
+A revert refuses merges on its own branch and that one's forks. Merged elsewhere, it does so only where the reverted merge was made. A source that got the merged commit both ways is judged by the first.
+The refusal ends when the revert's undoing is merged in. If the revert changed no value, the undoing of any revert of that merge will do.
+
+Any other source is merged, and `suppressed` counts the rows and values of it that a reverted merge keeps out, on whichever branch the revert was made.
+That covers a fork with part of the work, or one that had undone it. A subset whose own merge was reverted is refused, and any other subset of the work is counted or refused. Work that came through the reverted merge is not counted, nor is a repeat of the same merge.

@@ -91,3 +91,15 @@ So a full run is 6.5% slower than in 0.6.0, but stale values did not measurably 
 
 In `tests/model/plain_staleness.py` a value spells out its inputs, so a scan says which are stale, whatever the merges did. The model test, the simulator and the fault test's orchards all use that trick.
 The model test fails if a moving row drops the basis, if a revert does, or if the search skips values that were stored again.
+
+## What is stale, case by case, as of 0.9.0
+
+| case | result |
+| --- | --- |
+| A merge, a revert or a subset brings the value or the change. | It is stale. |
+| An input is put back as it was, or a column is added, or only a column of `where` changes. | Nothing is stale. |
+| The new result equals the old. | The value is fresh, and later producers have nothing to do. |
+| An input key is detached. | The value is stale, and `skipped` until the input returns. |
+| Two branches compute it again. | Different results are a `Conflict`. An equal one is fresh if either's inputs stand after the merge. |
+| `fn` is also given one of the keys that it computes. | That key is no input. |
+| The value was attached directly, came in a copy, or was computed before 0.7.0. | It is never stale. Detach it, and run `enrich`. |

@@ -83,3 +83,20 @@ No promise of the design names the first, so we corrected the sentence, and the 
 
 The review of that change found a real fault. The losing value was counted in `suppressed` only if its branch still held the row, so in three cases a value went with no count and no conflict.
 It is now counted by the merge that overrules it. Keeping both rivals until the row returns, and refusing then, would be better, and needs a cell with two values. It is not built.
+
+## What stays undone, case by case, as of 0.9.0
+
+| what arrives after a detach or a revert | by a merge | by a plain import or attach |
+| --- | --- | --- |
+| The same row or value | It is suppressed, if it was written before the removal. | `Conflict`. Pass `replace=True` to restore it. |
+| An older one, which the removed one had replaced | It is suppressed. | It is added. |
+| Keys for a removed row, or for an old payload or place | They are suppressed. | `NotFound`, if the row was removed. |
+
+- Any other row or value is added as it is given, even with `replace`.
+- Suppressed keys return if their row does. Meanwhile they merge, conflict and are protected as any others.
+
+- A column that no row has any more leaves the schema, and its name can take another type. A row has every column of the write that
+  brought it, even where it is null. Once the name has a new type, restoring values of the old one is a `Conflict`.
+- A value that was given without its column's extension type takes no other by a restore or a merge: that is a `Conflict`. Restored to a column that has no type, it brings the extension back.
+  If that extension was a mistake, revert its commit on a fork of the source, and merge the fork. In place of a restore, read the values from an earlier commit, `detach` them if they are keys, and write them without the extension, with `restore=True` for rows and `replace=True` for keys.
+- In a merge, the type of a row's column gives way on a side that has only nulls in it. A key's does if the target has only untyped nulls, and no value was given without its extension type.

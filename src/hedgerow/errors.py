@@ -130,7 +130,16 @@ class EnrichmentFailed(HedgerowError):
 
 @public()
 class Conflict(HedgerowError):
-    """Two sides disagree on `total` rows or values, of which `cells` lists the first 1,000."""
+    """Two sides disagree on `total` rows or values, of which `cells` lists the first 1,000.
+
+    `id`, `producer`, `key`: What is in conflict. For a row, `producer` and `key` are null. For a clash of
+    types, `id` is null.
+
+    `into_value`, `source_value`: Both values, or the columns in which two rows differ, or both types. They
+    become shortened text if their types vary or they pass 256 KiB.
+
+    `into_commit`, `source_commit`: The commits that wrote them. A refused write has no `source_commit`.
+    """
 
     def __init__(self, message: str, total: int, cells: pa.Table) -> None:
         super().__init__(message)

@@ -32,7 +32,21 @@ _UNRECORDED = datetime.min.replace(tzinfo=UTC)
 
 @public()
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
-    """One write or merge. The counts are of rows plus attached values."""
+    """One write or merge. The counts are of rows plus attached values.
+
+    `added` is what is new to the branch, replacements included. So is a hidden value that a write or revert
+    brings.
+
+    `unchanged` is what arrived where the branch had an equal or winning one. A protected branch counts what
+    loses as `suppressed` instead.
+
+    `removed` is what the branch has lost. A key counts when it leaves with its row, and again if it is taken
+    away while hidden.
+
+    `suppressed` is what a merge brought and a removal keeps out or hides, as it does the keys of a removed
+    row, even one that replaces a hidden value. What the source had lost is not counted. What the target had
+    before is not counted again, but a rerun is, and so is work that a reverted merge keeps out.
+    """
 
     id: str
     parents: tuple[str, ...]

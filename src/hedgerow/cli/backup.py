@@ -27,7 +27,22 @@ from hedgerow.client.admin import links
 @partial(store_option, connects=False)
 @json_option
 def backup(store: tuple[str, str | None, float], folder: str, verify: bool, as_json: bool) -> None:
-    """Copy one instant of the store, with its history, while it serves. Run again, it sends what is new."""
+    """Copy one instant of the store, with its history, while it serves. Run again, it sends what is new.
+
+    A run reads back the commits that are new or were collected. After a stopped run, or any damage, it reads
+    them all.
+
+    If the store has lost something that no branch or pin shows, the run warns, is not called whole, and
+    counts the objects as `lost`. The backup lacks that audio, those rows or values, or the commits that need
+    the object. So does a restore.
+
+    If a branch or pin still shows lost audio, the run fails, and names one. It first backs up all else,
+    unless that would replace a whole backup: use a new folder then. A restore from that folder ends likewise.
+
+    Tokens are left out. The rest is unencrypted, and as private as the store's folder. A run or restore
+    closes its folder to the group, or to others, if any of them cannot reach the source. A cluster's backup
+    is open to its owner alone.
+    """
     with making_store(folder), _progress() as progress:
         copied = hedgerow.connect(*store).backup(folder, verify=verify, progress=progress)
     checked = "Every object was read." if verify else "Files that have not changed were not read again."
@@ -44,6 +59,12 @@ def restore(store: tuple[str, str | None, float], folder: str, as_json: bool) ->
     """Fill an empty store from the backup in FOLDER. If it is stopped, run it again.
 
     If the store is FOLDER itself, the backup becomes a store that can be written to.
+
+    A backup that is restored into its own folder takes no more backups. If a branch or pin needs files that
+    have gone, that is refused once, so that you can mend them. Repeated, it makes a store of what is left,
+    and still fails.
+
+    The restored store can go on backing up to the same folder. A store's own folder can be restored too.
     """
     with making_store(store[0]), _progress() as progress:
         copied = hedgerow.restore(folder, *store, progress=progress)

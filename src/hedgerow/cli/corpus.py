@@ -134,6 +134,21 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
 
     Rows that cannot be imported are listed by file and line, and the exit status is then 1.
     Run it again after a crash or a fix: it adds exactly what is missing.
+
+    Text files and tars may be gzipped: unpack anything else first. A range may also be written as
+    `manifest__OP_0..511_CL_.json`. It makes a commit for about every 25 MiB. A clip of unknown length goes in
+    without `import/duration`, and a note names it.
+
+    A source must show that it has not changed, or the import stops there with `SourceChanged`. A file must
+    keep its ctime, which even `chmod` moves, and a bucket must send ETags. A busy one is tried again until
+    `--timeout`.
+
+    A clip keeps the id that the branch has for it, or the import stops. Of differing rows with one id, the
+    first is kept and the rest reported.
+
+    Memory stays near 1 GiB at most. The rest spills to `TMPDIR`.
+
+    `--no-audio` imports the rows alone. Adding their audio later takes `--replace`, and drops their keys.
     """
 
     def summary(report: Report) -> str:
@@ -157,7 +172,16 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
 def attach(
     store: Store, path: tuple[str, ...], into: str, producer: str, as_json: bool, **options: Any
 ) -> None:
-    """Attach the columns of a CSV, JSON Lines, Parquet or Arrow file to samples, as keys."""
+    """Attach the columns of a CSV, JSON Lines, Parquet or Arrow file to samples, as keys.
+
+    A key that a JSON line lacks stays missing. A manifest attaches to the rows that its import gave. Any
+    other table with audio paths for ids attaches to the rows that came from them, if they mean the same part
+    of the file.
+
+    If only a file's name fits, a few files of each folder are compared with the payloads. Failing that, it
+    stops until `--strip-path FOLDER` (`.` for relative paths) says that all below that folder is this
+    corpus's.
+    """
 
     def summary(report: Report) -> str:
         keys = ", ".join(f"{producer}/{name} ({kind})" for name, kind in report.columns.items())
@@ -192,7 +216,32 @@ def export(
     as_json: bool,
     **options: Any,
 ) -> None:
-    """Write REF, with its audio, into a new or empty FOLDER."""
+    """Write REF, with its audio, into a new or empty FOLDER.
+
+    `--text-column` names the transcript. Without it, NeMo and Lhotse take `text`, `sentence`, `text_tn` and
+    the like, and stop if another column may be it, as when a row's `text` is empty and its `sentence` is not.
+    `--text-column ''` means none.
+
+    A row imported with `--whole-recordings` is cut to its part, as WAV, and loses `payload_start`,
+    `payload_duration` and `payload_channels`. If it cannot be cut, it is reported and left out. `export
+    --whole-recordings` writes its whole file, with all else that is said in it.
+
+    Other audio is written byte for byte, and no id can place a file outside the folder. A column whose name
+    the format needs is written as `source_NAME`. In JSON, bytes become base64, times ISO 8601, decimals text,
+    maps lists of pairs, and tensors nested lists, with any permutation applied.
+
+    In a supervision's `custom`, an object that Lhotse would take for a recording, an array or an image goes
+    as JSON text, since it could name a command to run. A cut whose audio has another length than its row
+    states gets one supervision.
+
+    Lhotse and NeMo report and leave out a sample without audio of known length, or a part of a whole
+    recording whose `duration` and `end` disagree. Lhotse also leaves out one whose supervision has an
+    `alignment` or `custom` that is no JSON object, since it could not load the manifest. The exit status is
+    then 1. Parquet refuses a column that it cannot hold, such as a tensor of size 0.
+
+    With `--whole-recordings`, NeMo leaves out a sample that is only some channels of its payload. `--words`
+    is not needed if only a row's columns were ever corrected, and it has no `custom`: the columns then count.
+    """
     snapshot = store.snapshot(ref)
     _run(
         lambda **watchers: export_snapshot(

@@ -140,7 +140,24 @@ class Snapshot:
         return self.take(list(islice(chain.from_iterable(groups), rows)), columns)
 
     def to_dataset(self) -> pyarrow.dataset.Dataset:
-        """An Arrow dataset for DuckDB. Each query reads only the columns and rows that it needs."""
+        """An Arrow dataset for DuckDB. Each query reads only the columns and rows that it needs.
+
+        DuckDB passes comparisons with constants and `in` lists to the store. For `like` or a join, it reads
+        the query's columns for every row.
+
+        SQL ignores case, so the dataset numbers names that differ only in case: `"Speaker#1"` and
+        `"speaker#2"`.
+
+        DuckDB gets float16 as float32, and Polars gets an interval as bytes. Both get a decimal of over 38
+        digits as text.
+
+        pyarrow's `sort_by`, `join` and `write_dataset` refuse the dataset, which has no files. Give them
+        `to_table()` or a scan.
+
+        A query is refused if it reads a time that its engine would change: for DuckDB, a span with
+        nanoseconds or a date that it takes for infinity, and for Polars, more seconds than fit as
+        milliseconds.
+        """
         from hedgerow.client.reading.dataset import Dataset
 
         return Dataset(self)
@@ -175,7 +192,19 @@ class Snapshot:
         return stale.counts(self.session, self.id, self.keys())
 
     def lineage(self) -> dict[str, Any]:
-        """How it was made, undone work included: its `imports`, `producers` and `filters`, and `is_complete`."""
+        """How it was made, undone work included: its `imports`, `producers` and `filters`, and `is_complete`.
+
+        `imports`: Each has a `source`: a path as `import` was given it, or `None` for `import_rows`. A URL
+        loses its user, password and query.
+
+        `producers`: By name: its `keys`, and the `inputs`, `function` and `messages` of `enrich`. Several
+        functions are joined by commas.
+
+        `filters`: The text of each subset on its way, in order, up to 4,096 characters.
+
+        `is_complete`: False if some work was not recorded: that of a release or client before 0.9.0, or
+        behind a `copy`.
+        """
         return lineage.read(self.session, self.id)
 
     def __len__(self) -> int:

@@ -159,6 +159,12 @@ class Store:
         """Delete a branch whose commits are all merged, or any branch with `force`. Returns its last head.
 
         With `head`, a branch that is at any other commit is `NotFound`.
+
+        A branch is merged while its latest commit is in the history of another existing branch, other than
+        its own forks.
+
+        It stays merged when its target is merged onward and deleted, but not if a forced delete drops its
+        commits. A branch with no commits of its own is merged if its starting commit is.
         """
         deleted: RefOutcome = self.session.operate(
             messages.DeleteBranch(name, _flag("force", force), head, **signed(op_id))
@@ -184,7 +190,17 @@ class Store:
         message: str | None = None,
         dry_run: bool = False,
     ) -> Commit:
-        """Merge, or raise `Conflict` and change nothing. A dry run gives the counts, in a commit with no id."""
+        """Merge, or raise `Conflict` and change nothing. A dry run gives the counts, in a commit with no id.
+
+        Equal work done twice is one revision: if y replaced x, y also wins over an x that another branch
+        attached. An x that came in another way, such as by replacing z, conflicts with y.
+
+        A revert or `prefer` is no import or attach. So what it brings back still gives way to a removal that
+        it never saw, unless that was copied.
+
+        `prefer` also settles rivals of two types, if the column is left with one. It never lets a row that
+        has had no payload displace one that has. A type that no row or value has gives way to the source's.
+        """
         policy = _policy(prefer)
         if _flag("dry_run", dry_run):
             return self.session.call(messages.TryMerge(source, into, policy))
@@ -192,7 +208,23 @@ class Store:
         return commit
 
     def revert(self, commit: str, on: str, op_id: str | None = None, *, message: str | None = None) -> Commit:
-        """Undo, on a branch, what a commit did to its first parent. What was replaced since is a `Conflict`."""
+        """Undo, on a branch, what a commit did to its first parent. What was replaced since is a `Conflict`.
+
+        Rows and values that it added are removed, hidden values too. Keys attached to those rows since are
+        hidden.
+
+        If a later change to the same row or value stands, even to an equal one, or another withdrew a row
+        that would return, the revert is a `Conflict`. Revert the later commit first.
+
+        The branch must have had all that the commit changed, by whatever way. Otherwise the revert is
+        `InvalidInput`. If a subset left some out, revert on its source, and merge a new subset.
+
+        A value that a revert restored is a new revision. So it conflicts with a replacement from a branch
+        that never saw the revert.
+
+        A revert takes back a type that its commit declared or widened, unless later values that show need it.
+        A `detach` without ids also frees a key that was only declared.
+        """
         reverted: Commit = self.session.operate(messages.Revert(commit, on, **signed(op_id, message)))
         return reverted
 
@@ -205,7 +237,21 @@ class Store:
         where: "Where | None" = None,
         message: str | None = None,
     ) -> Snapshot:
-        """Give a commit a name that never moves and is never reused, or with `where`, the rows of it that pass."""
+        """Give a commit a name that never moves and is never reused, or with `where`, the rows of it that pass.
+
+        For hundreds of millions of rows, connect with a longer `timeout`.
+
+        A subset has its source's columns and order, and keeps the whole source from being collected. A key
+        that none of its rows has stays in its branches until it has had a value, or is freed. It scans slower
+        if its rows are finely mixed with the others.
+
+        Merging the source into a branch made from it brings the rest, held-out rows too. Reverting such a
+        merge removes them, also from any branch that you then merge into. The subset's own commit cannot be
+        reverted, nor can a commit of which it lacks a part.
+
+        To such a branch's own writes, a rejected row is new. It refuses a merge from elsewhere that brings an
+        outdated version of one.
+        """
         limits.check_name("the source", source)
         encoded = b"" if where is None else parse(where).encode()
         text = "" if where is None else lineage.filter_text(where)
@@ -253,17 +299,49 @@ class Store:
         return logs.log(self.session, ref, limit, _flag("merged", merged), since, until, id)
 
     def diff(self, old: str, new: str) -> pa.RecordBatchReader:
-        """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""
+        """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`.
+
+        An attached null differs from no value.
+        """
         return changes.Comparison(self.session, self.snapshot(old).id, self.snapshot(new).id).diff()
 
     def review(
         self, source: str, into: str, prefer: Literal["into", "source"] | None = None
     ) -> changes.Review:
-        """What `merge` would change now, and its conflicts. It only reads."""
+        """What `merge` would change now, and its conflicts. It only reads.
+
+        `old`, `new`: The commit ids of `into` and `source`.
+
+        `conflict`: The `Conflict` that the merge would raise, or `None`. With one, the rest is as for
+        `prefer="into"`, or empty if that is refused too.
+
+        `changes(cells=None)`: A `Change` for each record, or for those given, with its `old` and `new` value.
+        A row's are dicts of the columns that differ, with a payload as its `size` and `hash`.
+        """
         return changes.Review(self.session, self.session.call(ReviewMerge(source, into, _policy(prefer))))
 
     def history(self, ref: str, id: str) -> list[Origin]:
-        """The writes that gave a sample its row and each of its values, superseded ones too."""
+        """The writes that gave a sample its row and each of its values, superseded ones too.
+
+        A write that found its value already there is usually not listed.
+
+        `producer`, `key`, `value`: What was written. All are `None` for the row. One that Python cannot hold,
+        such as a date after 9999, is an Arrow array of length 1.
+
+        `is_removal`: Whether the row was removed, or the value detached.
+
+        `commit`: The commit that did it.
+
+        `state`: `current`; `superseded`; `equal`, for another write of the current value; `removed`, for a
+        value that left with its row; or `left out`, for what stood until a subset dropped the sample.
+
+        `merged_by`: The merge that brought it to `ref`'s branch. `None` if it was written there, or no merge
+        changed the cell to it.
+
+        `is_stale`: Whether it is the current value, and its inputs have changed.
+
+        `rewritten_by`: Merges that stored the value again, to settle a conflict or to join equal rows.
+        """
         return changes.history(self.session, self.snapshot(ref).id, id)
 
     def copy(
@@ -337,6 +415,25 @@ class Store:
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         With `overlap`, a batch is committed while `fn` works on the next, so a death repeats two batches, not one.
         `message`, such as a model's revision, is kept in each commit and in the lineage.
+
+        Workers share a run if they agree on branch, producer, keys, `where` and the keys in `columns`.
+
+        A sample that lacks a key named in `columns` is left for a later run, and counted in `skipped`. So is
+        one whose result an undo overtook, or took away before the run ended.
+
+        `fn` fails on 48 samples in a row, and then on earlier successes: The worker raises that. A rerun
+        leaves the batch where it began for last, in parts.
+
+        `fn` fails on 48 in a row, and no sample has the key yet: The first run stops too. A rerun that fails
+        with the same class of error warns, and tries every sample.
+
+        A batch has another type than the key's other values: Integers become the key's floats, if that is
+        exact. Otherwise `InvalidInput`: give `types`.
+
+        The row is removed, or the key being computed is detached, even from a cell that was empty, or on a
+        branch that had the row and is then merged in: The result is dropped, with all the sample's keys.
+
+        The branch is deleted, even if it is made again: `NotFound`.
         """
         from hedgerow.client.enrich.order import Order
         from hedgerow.client.enrich.worker import enrich
@@ -408,6 +505,9 @@ class Branch:
 
         With `replace`, the given columns correct the row that is there. A null clears a column. The row keeps its
         keys if its payload, and its place in that, stay the same. `restore` also brings back ids that `remove` took.
+
+        Its place is `payload_start`, `payload_channels` and its length. The length is `payload_duration`, or
+        for a row that has only a start, `duration`, or else `end` less the start.
         """
         replace, restore = _flag("replace", replace), _flag("restore", restore)
         return self._write(
@@ -445,7 +545,31 @@ class Branch:
         where: "Where | None" = None,
         message: str | None = None,
     ) -> Commit:
-        """Withdraw these rows, or those that pass, with their keys. No work that did not know brings them back."""
+        """Withdraw these rows, or those that pass, with their keys. No work that did not know brings them back.
+
+        This is what happens to later work on a withdrawn id.
+
+        An import with `restore=True`, or `--restore`: It corrects as `replace` does, starting from the row
+        that the withdrawal took from this branch, with any correction that came with it. It takes nothing
+        from a reverted row.
+
+        A merge with the removed row, or an older one: It is suppressed, unless it was imported after the
+        removal.
+
+        A merge with any other row, from a branch that never saw the removal: `Conflict`, in either direction.
+        `prefer` keeps that side's state.
+
+        The revert of a merge that brought the removal: It speaks only for the merged branch, and only if that
+        is a fork of this one. If this one made the withdrawal itself, or has also merged it from elsewhere,
+        it is a `Conflict`: revert the removal instead. So is a later merge, either way, with a branch that
+        has it by another route.
+
+        The revert of the removal: The row returns, and that withdrawal ends. It is a `Conflict` while the
+        branch has another, even of the same row.
+
+        An id that is already withdrawn, or that a revert took, counts as `unchanged` and gets a new
+        withdrawal, which no earlier restore or revert undoes. An id that the branch never had is `NotFound`.
+        """
         if ids is not None and where is None:
             return self._write(messages.Remove(self.name, **signed(op_id, message)), id_table(in_order(ids)))
         if ids is not None or where is None:
@@ -463,7 +587,11 @@ class Branch:
         *,
         message: str | None = None,
     ) -> Commit:
-        """Make these keys of a producer, or all of them, absent for these samples, or for all."""
+        """Make these keys of a producer, or all of them, absent for these samples, or for all.
+
+        Hidden values go too: those of removed rows, and of earlier payloads. It takes only what the branch
+        has, so a merge can bring others. Only a key that the branch never had is `NotFound`.
+        """
         if isinstance(keys, str):
             raise InvalidInput(f"keys must be a list of names, not the one text {keys!r:.80}")
         named = None if keys is None else list(in_order(keys))

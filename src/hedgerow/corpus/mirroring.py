@@ -1,4 +1,8 @@
-"""Filling a `Mirror` with the part of a bucket that an import names."""
+"""Filling a `Mirror` with the part of a bucket that an import names.
+
+Each clip becomes an empty file in `TMPDIR`, and other files are fetched. For a named manifest, that covers
+all beside or below it, less what `--skip` names.
+"""
 
 from __future__ import annotations
 

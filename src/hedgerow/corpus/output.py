@@ -1,4 +1,8 @@
-"""An export's folder, which cannot be taken for whole until it is."""
+"""An export's folder, which cannot be taken for whole until it is.
+
+In a folder that cannot be renamed, such as a mount point, the files appear one by one, and then
+`.export.unfinished` is deleted.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,9 @@
-"""What an export says of itself, so that importing it gives the same columns, with the same types and audio."""
+"""What an export says of itself, so that importing it gives the same columns, with the same types and audio.
+
+`hedgerow import out` reads back the ids, payloads, types and values that the export wrote. Attached keys come
+back as columns named `producer.key`, or `source_producer.key` if that is taken, shortened to 200 bytes.
+`import/duration` is measured again.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,18 @@
-"""Filters: read from text or from an Arrow expression, sent as data, and evaluated by Arrow."""
+"""Filters: read from text or from an Arrow expression, sent as data, and evaluated by Arrow.
+
+A filter that names up to 131,072 ids reads no other row. Of Arrow's functions, the store has comparisons,
+logic, `isin`, tests for null and NaN, arithmetic, `abs`, `floor`, `ceil`, casts, the common ones for text and
+patterns, and `year` to `hour`. Arrow's `~isin(...)` keeps nulls.
+
+The two zeros are equal. NaN equals only NaN, so it passes `!= 1` and fails both `< 1` and `> 1`. That holds
+between two columns too. DuckDB and Polars put it above every number.
+
+After a column's first filter, `==`, `<`, `>` and `in` on it skip the writes in which no row can pass, so
+import a speaker's clips together. Keys are not skipped.
+
+Any other Arrow expression works in a scan, where each process evaluates it, but not in a subset. One that
+could take many seconds or much memory on one row is refused.
+"""
 
 import pickle
 from contextlib import suppress
