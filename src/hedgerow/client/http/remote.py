@@ -21,9 +21,11 @@ from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.transport import Cut
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
-from hedgerow.service.messages import CreateRef, Operation, Take
+from hedgerow.service.messages import CreateRef, Operation, Read, Take
+from hedgerow.service.questions import GetParts, Sift, Tally
 from hedgerow.service.ranges import PLAN, PLANNABLE
 
+_STREAMED = Read, GetParts, Sift, Tally
 _MOST_MAKERS = 1024
 _CA_HINT = "pass ca_file=, or set HEDGEROW_CA"
 
@@ -87,7 +89,9 @@ class Remote:
         is_small_write = isinstance(request, Operation) and len(body) <= SMALL_OPERATION_BYTES
         tls = self._writers_tls if is_small_write else nodes.tls
         wanted = None if is_read else self._knowing(request, data)
-        connection, node = nodes.choose(wanted, is_read, thread.failed)
+        # A stream asks again when its slowest answer comes, so the newest connection leads to its busiest front.
+        is_streamed = isinstance(request, _STREAMED) and any(it.calls for it in nodes.all.values())
+        connection, node = nodes.choose(wanted, is_read and not is_streamed, thread.failed)
         (host, port), path = node.address, wire.PATH + type(request).__name__
         thread.failed, began = node, time.monotonic()
         node.calls.add(call := object())

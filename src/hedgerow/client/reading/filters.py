@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 
 _KEPT_SPANS = 1024
 _SPANS_A_REQUEST = 8
+_UNTESTED_AHEAD = 8, 32
+"""How many spans are asked for at once, at first and at most, while the store may have yet to test them."""
 
 
 class Stretch(NamedTuple):
@@ -123,7 +125,8 @@ class Spans:
 
     def _stream(self, numbers: Sequence[int], step: int) -> Iterator[tuple[int, bytes]]:
         lots = [list(numbers[at : at + step]) for at in range(0, len(numbers), step)]
-        for found in prefetch(self._bits, lots, 4, 8) if len(lots) > 1 else map(self._bits, lots):
+        ahead = _UNTESTED_AHEAD if self._totals is None else (4, 4)
+        for found in prefetch(self._bits, lots, *ahead) if len(lots) > 1 else map(self._bits, lots):
             yield from found.items()
 
     def _before(self) -> I64:
