@@ -32,3 +32,19 @@ Reading that trace showed worse. A collection that frees in several turns kept i
 | The first after the upgrade; 0.6.0's first | 1.6; 1.1 | 14.5 to 17.6; 12.6 |
 
 **What still grows.** Each collection lists the refs, and the numbers of the epochs. With an untidy epoch it also reads the key of every block of the log, which is one for 512 segments.
+
+## When garbage goes, as of 0.9.0
+
+| what | when it goes |
+| --- | --- |
+| What crashed or refused writes left, but for audio | About a minute later. After a cold start, or when a process opens a folder, it may wait a week. |
+| Commits that only force-deleted branches held, and their audio | In a full collection. A merge that another branch has reverted stays, with its history. |
+| Audio that a crashed or refused write sent | In a full collection. Until then a rerun need not send it. |
+| Replaced blocks of the log and tables of refs | After a week, or in a full collection that is short of room. Those from before a cold start are spared even then. They hold no samples. |
+
+In a folder, the programs that write do the collecting. One that starts when no round has begun for 90 s runs what is due, and waits up to 30 s for that as it exits. If short commands never leave time for a full collection, run `hedgerow gc`.
+
+Both run beside the load, ignore the timeout, and outlast each outage of up to 60 s. A full collection also starts by itself
+after 1,000 forced deletes, a day after one, or within about two days of an upload of audio. One that a node missed is repeated when all nodes answer again, and one that ran in the week after a cold start may be repeated when that ends.
+
+A full collection reads the refs, the new commits and the garbage. The first after an upgrade or a restore reads all history. It works when a disk, its inodes or a quota run out, in a bucket too. For that a folder reserves half of what it has stored, up to 16 MiB, in `writer/`. On a shared file system it also holds room to copy its metadata. The next `gc` that ends with room to spare takes it back. Unless `gc` asks, the next waits 20 times as long as the last took, or less if that freed over 10,000 packs of commits.

@@ -62,3 +62,10 @@ The lone run paused for 24 s, which its CPU does not explain. We kept no log of 
 - **A link to a process that has rightly ended stays suspect,** and a suspect link makes callers avoid the whole machine. `Peers` now hangs up on an index that the map ends.
 - **A machine that was invited long before it started** counted as unsteady, and got no share for a minute.
 - **A warden whose own process is cut off or overloaded** would pile every share on the few that it hears. It does nothing while most voters seem absent.
+
+## Costs and times, as of 0.9.0
+
+A copy needs 17 to 20 bytes of memory for each row, and 0.2 more for each key that is being attached, divided among the shares, and a holder 1.5 GB more. Every write calls all holders, so there are more than five shares only once one fills a third of a machine's memory.
+The holders of the first share also keep 14 bytes of disk for each old op id. If 3 of those do not fit in memory, an operation costs a few reads.
+
+Any two failures cause no pause. After 5 s of a holder's silence, another makes a copy. The index is also stored as objects, at 14 bytes a row before coding. So if all three holders of a share fail at once, new ones answer from those. A large write waits until each has fetched about a seventh of the share, and repair pauses for up to 15 s meanwhile.

@@ -96,3 +96,23 @@ Since 0.6.0, [checkpoints inside each run](bugs/index_keeps_collected_holes_afte
 
 **Checks of the index.** `get` reads each row's id, and never returns a row under another. `check` looks up about 256 claims
 of every segment that is held, in each zone's index that answers. Either has a wrong index rebuilt.
+
+## What is noticed, case by case, as of 0.9.0
+
+| what it found | likely cause | what to do |
+| --- | --- | --- |
+| Empty metadata beside objects | No `refs.sqlite` or `refs.turns/`, or a new cluster with old disks or another's bucket prefix. | It refuses. Put the metadata back, or use empty storage. |
+| Metadata beside another store's objects, or none | A wrong `refs.sqlite`, or a change to `[s3]`. | It refuses. Put the file back. |
+| One node has another store's disk | A wrong mount. | That node refuses. Mount the right disk. |
+| A folder's metadata is older than its objects | An old `refs.sqlite`, or a copy without `refs.sqlite-wal`. | It refuses. |
+| A cluster's metadata is older than its objects | `recover --salvage`, or old copies of most members' `journal/`. | It serves, or waits if the machines have changed since. |
+| A node "ran a stale store" | It was put back whole from before the cluster grew, and ran alone. | It serves the true store. The stale one's metadata is set aside, and its objects are kept until `accept-refs`. |
+| Newer or foreign objects among its own | One folder was copied over another. | It serves. |
+| The index is of other data | Any of the above. | Nothing. It is rebuilt. |
+
+- Metadata that lacks only the last second or two of writes may look right. So what was unpublished at a cold start, or when a process opened the folder, is kept for a week, or until `accept-refs`.
+  Putting the newer metadata back brings those writes back. If the older was used meanwhile, run `accept-refs` then, and delete again any branch that was force-deleted meanwhile.
+  A folder always notices a lost pin, branch, delete or protection. A cluster always notices a lost pin or protection, or whatever alone held a commit named by its id. It notices the rest unless its members' `high-water` files were lost, or went back too.
+  A cluster keeps what its first round of collection finds unpublished. Only the week is counted by a clock.
+
+- A store of format 1 is fully guarded only after its next write.

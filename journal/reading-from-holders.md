@@ -53,3 +53,8 @@ A death may repeat only two batches, so one commit is in flight at most. `fn` st
 That seems to have been so on our busy disk, with batches of 64 and a sleep of 32 ms for `fn`: in one run of 3 s its idle time fell only from 52% to 31%, and the median gap from 32 to 13 ms. The aim was 1%. The folder's rule was not timed on a quiet machine.
 
 [What a clip costs](what-a-clip-costs.md) has the next steps, and the figures of a quiet machine.
+
+## Which ports a client needs
+
+A node's six ports, from 7400, serve clients, objects, the index, `home`, the supervisor and the journal.
+Open the first of **every** node to clients, which read clips from the nodes that hold them. A client that reaches half of the nodes or fewer, or whose URL names only one, reads through a front, at several times the cost.

@@ -25,3 +25,12 @@ includes writing its local copy. S3 stays as an option. This says nothing about 
 - A missing bucket is a 404 too. Only the code `NoSuchKey` counts as absence.
 - **Wrong guess:** that a bulk delete ignores missing keys, as Amazon documents. Garage fails them, so such a batch is
   sent again key by key. That failed at first as well, since obstore sends even one key as a bulk delete unless told not to.
+
+## Timeouts and retries, as of 0.9.0
+
+Stop every node before you copy the bucket to move it. A node refuses to start while another runs with a different `bucket` or `prefix`. It cannot tell whether another `endpoint` is the same server.
+
+- An upload may take 2 minutes up to 256 KiB, 20 minutes up to 16 MiB, and 4 hours beyond. Other calls fail after 30 s of silence.
+  All of a node's calls fail once the bucket has answered it nothing for 8 s, not even small reads.
+- A read, or an upload of up to 256 MiB, is sent again if it is late: after a second, a second more for each 4 MiB, and twice the usual time. Further tries go out after 4, 16 and 64 times as long.
+- An object is damaged if all its reads break off at one byte, while others succeed.

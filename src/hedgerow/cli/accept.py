@@ -21,6 +21,15 @@ def accept_refs(store: tuple[str, str | None, float]) -> None:
 
     Until then, the store deletes no object, so that the newer refs can still be put back.
     If no objects wait for that, it gives up the lost records of op ids that `check` reports.
+    Such an op id would run again if it were resubmitted. That reads every commit, so give a large store a
+    longer `--timeout`.
+
+    Older metadata needs the blocks of the log and the tables of parked refs of its time. Once replaced, those
+    are kept for a week, but only the last 4,096 objects, and none after a full collection has found a disk
+    within 64 MiB of refusing objects, or a bucket within 8 MiB of its quota. If one is gone, `accept-refs`
+    refuses with `WrongStore`. Put newer metadata back, or restore a backup. If you have neither, repeat it.
+    That gives up the newer metadata, and lets you read what does not need the lost object. Most reads need a
+    block. Copy that to a new store.
     """
     if found := hedgerow.accept_refs(*store):
         click.echo(f"Accepted, although {found}. What the refs do not hold will be collected.")

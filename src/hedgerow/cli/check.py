@@ -14,7 +14,12 @@ from hedgerow.cli.output import echo_json, echo_table
 @store_option
 @json_option
 def check(store: Store, as_json: bool) -> None:
-    """Verify every copy of everything that a branch or pin holds. It fails if any is missing or damaged."""
+    """Verify every copy of everything that a branch or pin holds. It fails if any is missing or damaged.
+
+    A `check` saves its place every 30 s, until it finds something wrong. The next within a day resumes an
+    interrupted one, and says so. If it can neither read something nor show that it is lost, it starts again.
+    After a minute it names that, with `Unavailable`.
+    """
     report = store.check()
     if as_json:
         echo_json(report)

@@ -49,7 +49,11 @@ def cluster() -> None:
     "--host", metavar="ADDRESS", help="Also serve other machines, with TLS, at this name or address."
 )
 def up(folder: Path, nodes: int | None, cores: int | None, zones: int | None, host: str | None) -> None:
-    """Start or restart a cluster on this machine."""
+    """Start or restart a cluster on this machine.
+
+    `--host` is remembered. To add or change it later, run `cluster down` first. It waits up to 10 s for the
+    nodes to be whole.
+    """
     description = local.up(folder, nodes, cores, zones, host)
     repairing = local.await_whole(folder)
     started = config.load(folder / setup.CLUSTER_FILE)
@@ -85,7 +89,12 @@ def start(folder: Path, name: str) -> None:
     help="How long each node may take to catch up.",
 )
 def restart(folder: Path, names: tuple[str, ...], timeout: float) -> None:
-    """Restart this machine's nodes one at a time, while the cluster serves."""
+    """Restart this machine's nodes one at a time, while the cluster serves.
+
+    It stops none that the cluster cannot spare, unless the cluster survives no failure anyway. It gives up if
+    a node does not come back, or takes over `--timeout` (300 s) to catch up. It refuses nodes of 0.8.0:
+    upgrade those together.
+    """
     from hedgerow.cluster import restarts  # `hedgerow node` does without NumPy and Arrow.
 
     leave_ctrl_c_to_asyncio()
@@ -137,6 +146,9 @@ def found(cluster_file: Path) -> None:
     """Start a new cluster's store, once, where its nodes may not do so unasked.
 
     CLUSTER_FILE may also be its folder. Never run this from a script that starts nodes.
+
+    Run it on a machine that has the cluster's folder and reaches the nodes. It refuses if a disk, or
+    `secrets/founded` in any copy of the secrets that it sees, shows an earlier founding. So keep that folder.
     """
     described = config.load(cluster_file / setup.CLUSTER_FILE if cluster_file.is_dir() else cluster_file)
     leave_ctrl_c_to_asyncio()
@@ -165,7 +177,11 @@ def add(folder: Path, hosts: tuple[str, ...], nodes: int | None, zone: str | Non
 @click.option("--yes", is_flag=True, help="Even if the cluster then survives fewer failures.")
 @wait_option
 def retire(folder: Path, names: tuple[str, ...], yes: bool, no_wait: bool) -> None:
-    """Move all off these nodes, living or dead, and take them out."""
+    """Move all off these nodes, living or dead, and take them out.
+
+    If a node dies while it retires, run this again, and the move goes on without it. A retired node's folder
+    is refused from then on, but with an empty one it can be added again.
+    """
     try:
         _change(folder, no_wait, lambda machines: machines.retire(names, yes))
     except WeakerPromise as error:
@@ -186,7 +202,11 @@ def replace(folder: Path, name: str, host: str | None, no_wait: bool) -> None:
 @folder_argument
 @click.option("--yes", is_flag=True, help="Do not ask.")
 def accept_loss(folder: Path, yes: bool) -> None:
-    """End a move that waits for data which only retired or replaced nodes may have, and give that up."""
+    """End a move that waits for data which only retired or replaced nodes may have, and give that up.
+
+    If the node's disk still exists but its successor has its address, do this instead, one node at a time:
+    stop the successor, put the old `objects/` in place of its own, and start it.
+    """
 
     def confirm(loss: str) -> None:
         click.echo(loss)

@@ -16,7 +16,17 @@ from hedgerow.cli.output import describe_size, echo_json, echo_table, exact
 @store_option
 @json_option
 def du(store: Store, by: Literal["token", "producer", "ref"], as_json: bool) -> None:
-    """Show the bytes that each token or producer has stored, or that each ref shows, before coding."""
+    """Show the bytes that each token or producer has stored, or that each ref shows, before coding.
+
+    `token`: The bytes that each has stored, and that are not yet collected. A clip of 8 KiB or more counts once, for
+    the token that first stored it. A folder's writes, the store's own and rows from before 0.9.0 have no
+    name.
+
+    `producer`: The same, with `/rows` for rows, `/payloads` for their audio, and `/archive` for old op ids.
+
+    `ref`: What each shows, linked audio included, so refs overlap. Where a ref has part of a write, it counts
+    that write's mean row.
+    """
     rows = store.usage(by).to_pylist()
     if as_json:
         echo_json(rows)

@@ -26,6 +26,20 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
     """Show the nodes, the enrichment runs under way, and the coverage of each key on REFS.
 
     By default, REFS are the branches that are being enriched, and the first 20 with no slash in their name.
+
+    A zone counts as failed while any node that it needs is not `up`. No failure is allowed while nodes differ
+    on the bucket's endpoint, or while an object has no intact copy. Lost audio stops counting once `check`
+    finds that no branch or pin shows it. Only `check` finds losses in a bucket.
+
+    It waits at most 3 s for silent nodes. Each node then has 5 s to reach the other nodes' ports and the
+    bucket.
+
+    `--json` and `store.status()` give `nodes`, `move`, `survives` and `spare_failures`, which is negative
+    once too many nodes have failed. `version` is the cluster's, and `clients` gives each token's releases in
+    the last hour, as far as the running nodes saw. Each node also has `release`, `cpu_seconds`,
+    `written_bytes`, `sent`, `cpu_by_role`, `restarts`, `waiting_for`, `membership`, `same_file`, the roles
+    that are `stopped`, and the addresses that it `cannot_reach`. A figure is null if the node lacks that role
+    or did not answer.
     """
     cluster = store.status()
     if cluster["nodes"] and not as_json:

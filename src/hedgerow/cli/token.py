@@ -68,7 +68,14 @@ def create(
     can_replace: bool,
     as_json: bool,
 ) -> None:
-    """Make a token called NAME, and print it. It cannot be shown again."""
+    """Make a token called NAME, and print it. It cannot be shown again.
+
+    `--producers` and `--quota` imply `--access write`. To receive a copy, `--refs` must match `NAME` and
+    `copy/NAME/*`.
+
+    An administrator with `--refs` can do nothing that concerns the whole store. Any other can make any token,
+    even one that outlives their own.
+    """
     cluster, secret = _cluster(store), secrets.token_hex(32)
     access = access or ("write" if producers or quota is not None else "read")
     lifetime = None if expires is None else expires.total_seconds()
