@@ -25,7 +25,7 @@ The commits ran in turn, three times each. These are the ranges of the runs' med
 | Select by a scattered key | 241 to 354 | 165 to 191 | 28 to 32 | **5.2 to 6.8** |
 | Its mean by language | 259 to 401 | 158 to 236 | 10 to 12 | **15 to 21** |
 
-So one target is met, at the larger size. There are three changes, and each row above uses only one, but for the speaker one commit later, which uses the first two.
+So one target was met, at the larger size, and [a fourth change](#a-stream-gathered-on-one-front) met another there. Each row above uses one of the next three, but for the speaker one commit later, which uses the first two.
 
 ## Statistics
 
@@ -55,6 +55,21 @@ A scan now trusts a bundle's entry if its segment is whole and not contested, as
 The profile is flat: zstd has a sixth of a front's time. Keys of text still go by the index.
 
 `tests/model/test_uncontested_values.py` holds that flag to the index, also in the folders of earlier releases. Once, the same check passed on 5,000 segments from the other model tests and the laws.
+
+## A stream gathered on one front
+
+Four cores selected hardly faster than two. One front often did nine tenths of the work: a read took the newest idle connection, and a stream asks again just when its slowest answer comes.
+Now a stream's requests take the oldest, and a filter asks for 8 to 32 spans at once. One node with four fronts on a busy machine, 20 million rows, medians of five in turn:
+
+| | newest | oldest |
+| --- | --- | --- |
+| Select by a scattered key, 4 to 8 spans at once | 740 ms | 500 |
+| 8 to 16 | 470 | 410 |
+| 16 to 32 | 380 | 370 |
+| A plain scan of four columns | 220 | 180 |
+| The busiest front's share of that | 54% | 33% |
+
+On four cores of that machine, with the seed of development, the selection then took 2.5, 2.5 and 2.9 times DuckDB's time at 20 million rows, and 2.7, 3.2 and 3.5 at 2 million. The mean took 7 to 10 times. It was not run again on the quiet machine.
 
 ## Why the mean is far off
 
