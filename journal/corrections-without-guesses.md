@@ -62,3 +62,25 @@ Three wrong answers came from taking an empty or missing start for "all of the f
 
 Random reruns also doubled a part whose path and `--whole-recordings` had both changed. Removed twins were already compared in both forms, and now all are.
 A withdrawn row also came back under another path if either side had no audio. That now stops the import, as it does for a row that is there.
+
+## The rules, as of 0.9.0
+
+A row's times are its cells in columns of the usual names, `duration` included, and in those that `--time-columns` named, which the key `import/time_columns` records.
+
+- A line that changes the audio must give them all. Those that needed `--time-columns` need it again, or `--times ignore`, unless they are empty.
+- A line without audio may not change `payload_start`, `payload_duration` or `payload_channels`, nor the times or `channel` of a row that has a start. `--times ignore` frees the last two where the payload is the clip alone.
+- Any other cell is stored as given.
+
+A file that may be a dump of the branch is refused. Pass `--no-audio` to edit its cells, or this to import its audio:
+
+| the file | option |
+| --- | --- |
+| It has a key of the branch, or `payload_start` and the like. Or it repeats a row's path, and would not cut it by the row's times or channel. | Its `--format` |
+| It has `supervisions`, and columns such as `text` that no Lhotse cut has. | `--format jsonl` |
+| It has `audio_filepath`, and an `id` of the branch whose row has that path, or with `--replace` any. | `--format jsonl`, or for NeMo `--id-column id` or `--type id=skip` |
+
+A dump's keys are not written, and a line that changes one is reported. A Lhotse line that omits its `start`, `duration` or `channel` keeps the row's, unless it brings audio, which is cut by Lhotse's defaults.
+A supervision that omits a field keeps that of the row's supervision with the same id, except the `alignment` of replaced text. If there is none and the column would change, or if the row's column and supervisions differ, the cut is reported.
+
+Audio that is only named like a row's id may be the recording that it was cut from, so it never replaces a payload. To store it, give a column of paths.
+If it differs, it is reported where you named the table's folder, the id is a file's name, or the row is being restored, and is otherwise noted.

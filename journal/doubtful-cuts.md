@@ -44,3 +44,10 @@ Stale keys may hold replaced words too. A copy refuses them. An export writes th
 
 A later copy now checks the whole pin, since its twin may have come from 0.8.0 or as stored. Row by row in Python that took 3.0 and 7.3 s. Comparing the sides in Arrow, and asking history first only for each row's number of writes, gave the figures above. Without that step, single runs of the first six rows took 3.4, 7.0, 9.9, 4.5, 6.0 and 8.7 s.
 Checking only the rows that differ from the twin was rejected: a second copy would then pass on a leak that the first was refused for.
+
+## The rule in full, as of 0.9.0
+
+- A **repeat** is an `alignment`, `custom` or `tracks` that is not empty, in the row or in a supervision. A column `supervisions` of another type than Lhotse's, such as JSON text, is one too, and any change of it is one of words.
+- Words have changed if any two rows that the id has had, reverted ones included, differ in `text`, `speaker`, `language` or `gender`, on either side. Supervisions that are set to null count as emptied.
+- A copy has no history. It is **settled** if its sender found no doubtful row, and its writes' messages then start with `Copied, with settled words`. The words of any other copy count as changed, as do all copies' before 0.9.0.
+- A row stops being doubtful once its sides agree and it has no repeat. If you have corrected its repeats too, `--words stored` and `--as-stored` keep them.

@@ -213,3 +213,63 @@ The first command above, on "Admit a source that has a revert which was undone a
 | --- | --- | --- | --- | --- |
 | 0.4.0 | 460, 535, 523 | 691, 769, 742 | 86, 77, 73 | 1.4 |
 | The baseline | 208, 249, 255 | 662, 714, 707 | 83, 74, 78 | 2.8 |
+
+## The manual's summary
+
+Stores and clients share 32 virtual AMD EPYC cores. [The journal](one-machine-figures-of-0.5.0.md) has every run.
+
+### Cycles
+
+```sh
+hedgerow bench --nodes 3 --rows 10000000 --saturate 96 --processes 12 --seconds 10 --check-fraction 0.02
+```
+
+| changed options | runs | cycles/s | merge p99, ms | server CPU, ms | client CPU, ms | MB stored |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 6 | 660–738 | 73–93 | 22–25 | 3.3–3.6 | 1.2–1.3 |
+| `--mix bad-day` | 3 | 494–547 | 200–235 | 35–38 | 4.0–4.5 | 1.2–1.3 |
+| no `--nodes` (a folder) | 3 | 249–261 | 404–483 | | 34–37 | |
+
+CPU and bytes are per cycle. A node took up to 3.1 GB of memory.
+
+### Other stores
+
+`python -m benchmarks.peers --ids random`, once, on 10 million rows. A write is 10,000 samples.
+
+| store | writes/s | scan, million rows/s | one id, ms | 1,000 ids, ms |
+| --- | --- | --- | --- | --- |
+| hedgerow, three nodes | 496 | 54 | 2.0 | 20 |
+| hedgerow, folder | 117 | 51 | 0.83 | 22 |
+| PostgreSQL | 26 | 1.4 | 0.24 | 19 |
+| RocksDB | 22 | 3.0 | 0.03 | 5.6 |
+| DuckDB | 14 | 62 | 1.1 | 175 |
+| DoltLite | 1.7 | 0.8 | 0.04 | 15 |
+| Lance | 1.6 | 21 | 1.8 | 150 |
+| Delta Lake | 1.0 | 75 | 62 | 157 |
+| Lance's MemWAL, which checks no ids | 572 | 24 | 2.0 | 189 |
+
+### Repeated work
+
+The remaining figures are single runs of builds shortly before the release, on three nodes unless stated. Ranges cover repeats. These come from [`benchmarks/overlap.py`](../benchmarks/README.md).
+
+| case | times slower than fresh work |
+| --- | --- |
+| 256 workers replace values at once | 0.8 |
+| 64 workers merge the same rows, or share one id | 3.2, 3.6 |
+| Merging a batch that 1,000 abandoned branches hold (folder) | 1.3 |
+| Writing, then merging, existing rows drawn from 3 million (folder) | 6.3, 13 |
+| Other cycles' p99 while 32 workers rerun one job | 1.8–2.5, against an idle store |
+
+### Audio, neighbours and long histories
+
+Most are from `benchmarks/neighbours.py` and `history.py`, with two cores a node. † marks a busy machine.
+
+| case | result |
+| --- | --- |
+| Stored by a rerun, or a corrected transcript † | 0.1%, 0.2% of the audio |
+| Cycle p99 beside 8 uploads at 100 Mbit/s | 55 ms; 39 alone |
+| The same beside 64 | 188 ms; 51 alone |
+| Cycle p99 beside 32 training processes that stream clips | 87–105 ms; 34 alone |
+| A scan beside 40 slow readers | 82% of its speed |
+| Merging into a branch 500,000 writes behind, or 3 million † | 2.4 s, 24–25 s |
+| 1,000 random rows from 500,000 writes † | 0.2 s of server CPU |

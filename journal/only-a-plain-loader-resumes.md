@@ -52,3 +52,19 @@ Copies and forks of the dataset inherit the refusal. Accelerate's own count of p
 
 Accelerate's count starts at 0 in each process. So `seek(5)`, a look and a loop over a prepared loader trained on epoch 0, as did its usual resume by `skip_first_batches`.
 The count is now refused once it has differed from the program's epoch, and under a skip whose epoch the program did not name. Ignoring it instead would silently give one order to every epoch of a program that relies on it.
+
+## The rule in full, as of 0.9.0
+
+| the training loader | inside an epoch | at an epoch's last step or end |
+| --- | --- | --- |
+| Plain: one `Batches` or `IterableDataset`, bare or in a `DataLoader` or torchdata's `StatefulDataLoader` | Exact | Exact |
+| Any other with no state: a wrapper, a subclass with its own `__iter__`, several loaders, a `MapDataset`, or a step that takes `dataloader_iter` | `InvalidInput` | Begins the next epoch |
+| Any other with `load_state_dict`, if only on its sampler or dataset, or that left a pass open | `InvalidInput` | `InvalidInput` |
+| `hedgerow.torch.unchecked(loader)`, which may be a list, dict or `CombinedLoader` | Not checked | Not checked, unless its `seek` or state leaves the next epoch no step |
+
+- Inside an epoch, the ranks, the loader's length, each source's commit and the arguments that decide the order must be unchanged. With several workers the loader needs `batch_size=None` and `in_order=True`.
+- Batches by `max_duration` resume on any ranks, unless `limit_train_batches` gives them a length.
+- A pass, or any iterator in the loader, is open if it has items left once Lightning has dropped its own. A wrapper that `limit_train_batches` cut short after it had read everything counts too, as does one whose checkpoint is of 0.8.0 or earlier.
+- Every rank must save the checkpoint. Only the training loader is moved.
+- Nothing saves or sees what a loader keeps outside a `state_dict`, such as a sampler's random generator, a counter or a buffer.
+- An unchecked loader that is plain still goes to the checkpoint's place, unless you `seek` another inside the epoch. One with a state gets what Lightning gives it: the first rank's state, the old pass's from an epoch's last step, and none from its end.

@@ -133,3 +133,36 @@ After a kill or a pause, the slowest call was 7 s before [the quicker failover](
 2. Choose the leader by its machine's speed, or keep other work off it.
 3. Leave a machine that is slow but alive: hedge the calls that it holds.
 4. Settle an overlapping merge in one trip to the queue.
+
+## The manual's summary
+
+Every figure in this section is of 0.5.0 or earlier, and no cycle's answer was wrong. The machines are virtual, with eight cores and 32 GiB each, disks of about 300 MB/s, links of about 350 MB/s and a round trip of 1 to 3 ms. Their speed drifts by a third within an hour.
+Fifteen machines had `--zones 3`, and smaller clusters a zone for each. All kept three whole copies, and no coded data. Three to five more machines run `hedgerow bench`. Some builds are from shortly before the release. The final scans compared 0.02 to 0.05% of the rows.
+
+**Fifteen machines in three zones, 800 million samples:**
+
+| options | runs | cycles/s | merge p99, ms | cycle p99, ms |
+| --- | --- | --- | --- | --- |
+| `--rate 1100 --seconds 30 --open-branches 4000` | 2 | 1,100 | 551–580 | 1,398–1,520 |
+| `--saturate 1050 --seconds 15` | 3 | 1,154–1,301 | 597–658 | 1,356–1,662 |
+
+Offered 1,300, it was overloaded. A cycle takes about 50 ms of server CPU, moves 1.7 MB and writes 1.4. Near the top rate, single merges take up to 2.5 s.
+
+**With 10 million samples,** in runs of 10 to 22 s:
+
+| machines | options | runs | cycles/s | merge p99, ms |
+| --- | --- | --- | --- | --- |
+| 15 | `--saturate 1050` | 2 | 1,470–1,619 | 490–596 |
+| 15 | `--rate 600 --mix bad-day` | 1 | 550 | 1,515 |
+| 15 | `--rate 33` | 1 | 33 | 115 |
+| 15 | `--rate 900`, the leader killed, paused or slowed tenfold | 3 | 894–907 | 715–791 |
+| 5 | `--saturate 342` | 2 | 671–683 | 251–307 |
+| 3 | `--saturate 198` | 1 | 450 | 250 |
+
+The leader's fault stopped merges for 0.2 to 0.6 s. The slowest call took about 2 s, or 8 when it was slowed. A lone cycle on three machines takes 90 to 180 ms.
+Fifteen held 1,700 writes of 100 rows a second for ten minutes. Their merge p99 was 0.3 s, or 10 with the clients' late starts. They import clips of 128 KB at 1,010 MB/s (one run).
+
+Under `--mix lab-day --rate 33` on five machines, a clean cycle's p99 is 0.5 s, against 0.2 alone. With the leader dead it is 0.5 to 1.2 s.
+
+**How many machines.** Three carry 2,000 merges a minute 13 times over, so disk and memory set the number:
+the copies of the data, and the index's memory. 800 million samples have been run only on 15.

@@ -17,3 +17,21 @@ The index holds hashes, so it cannot list ids by a part of them. Two cases there
 `--replace` also asked for the history of each new row whose audio was found by name, to learn whether it had been removed. One request now answers that for many ids.
 
 **Not found:** in a large branch a clip whose id has another suffix in mixed case, a segment whose start was changed without `--replace`, which looks like a new one, and a clip with two ids that both come from the corpus's own columns, other than NeMo's path and `id`.
+
+## The search, as of 0.9.0
+
+An id that is made from a path depends on the folder that you name, the format and the times. So an import looks for each new row
+under a longer or shorter path, with or without its suffix, with another duration or unit of time, and under its `segment_id`.
+
+| what it finds | what happens |
+| --- | --- |
+| The same payload, or the same part of a recording with the same columns | The row takes that id, with a note. If that was removed, it stays out. |
+| Another payload, or an overlapping part | The row is new. With `--replace` the import stops, since it may be a correction. |
+| The same clip under an id of another kind, a part with the same start and other columns, or no payload to compare | The import stops and names both ids. |
+
+Two ids from an id column are two samples, even of one clip, unless they name audio files. `--id-prefix` keeps the search to that prefix. `--id-column` turns it off, but a row still stops the import if the branch has, or has withdrawn, its usual id with the same value in that column.
+
+The search costs the size of the import, with these exceptions:
+
+- New parts read the ids that were removed, and the list of recordings of each segment that has parts. The store reads the ids of those with no list.
+- One column of the branch is scanned, at about a million rows a second, for a new row without audio under `--replace`, or if a column such as `segment_id` could also give the ids.

@@ -56,3 +56,19 @@ Without clips they cost 7 to 18 times as much, since a small pin's now take 9 µ
 - Imports into five nodes cost the servers 14 s a GB, as in 0.8.0. The journal, the index and the keeper take 2 to 3 of those, for work by the part.
 - Reads from a bucket still pass through a front, one request for each clip.
 - Cycles' p99 beside such readers, and separate machines, were not measured.
+
+## Other cases, in single runs
+
+These are single runs on a busy Xeon, where five nodes gave 1,238 and 1,805 MB/s, 0.8.0 727, and nginx 2,800.
+
+| case | result |
+| --- | --- |
+| SeaweedFS, an object a clip, no TLS | 548 MB/s |
+| Three nodes with their objects in that bucket | 393 MB/s; 0.8.0 gave 639 in a calmer minute |
+| 13 nodes | 1,222 MB/s |
+| A subset of one row in ten | 1,503 MB/s |
+| With the page cache emptied before each pass | 981 MB/s, on a disk that gives 1,503 |
+| The longest wait for a batch, while a node stops for 3 s | 235 ms |
+| `enrich`, with 32 ms for a batch of 64: `fn`'s idle time in a minute | 4.9% |
+| Servers' CPU a row (`large_pins.py`): 8,000 rows; 8 million with 256 ranks; with one of them alone | 155, 227, 261 µs |
+| The same without the clips | 9, 67, 161 µs |

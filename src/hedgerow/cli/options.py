@@ -1,4 +1,13 @@
-"""Options that many commands share."""
+"""Options that many commands share.
+
+A `PATTERN` that is a branch's name means that branch alone. A commit id may also have the form that `log
+--oneline` prints. A new ref may not be named by 8 to 15 digits that start with `00`, or by hex digits that
+start with `0000`, since those look like commit ids.
+
+Only `import`, `link add`, `branch create` and `restore` make a store in an empty folder. Making a branch or
+store is announced, with any similar names. Control characters in stored text are printed as escapes. Any
+time, id or name that is printed can be given back: an unprintable one is quoted for the shell, as `$'a\\nb'`.
+"""
 
 from __future__ import annotations
 

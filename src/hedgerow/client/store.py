@@ -275,7 +275,12 @@ class Store:
         return pinned if pinned.count() == pinned.count(where=where) == source.count(where=where) else None
 
     def snapshot(self, ref: str, at: datetime | None = None) -> Snapshot:
-        """The content of a branch, pin or commit, as of now, or as it was `at` some time."""
+        """The content of a branch, pin or commit, as of now, or as it was `at` some time.
+
+        Before the branch was made, that is a commit of its source. A time that has yet to come, or on which
+        clocks disagreed, is `InvalidInput`. One after the head, or in a month-long lull before it, needs a
+        writable store.
+        """
         if at is None:
             return Snapshot.at(self.session, ref)
         if (commit_id := logs.commit_at(self.session, ref, at)) is None:
@@ -295,6 +300,11 @@ class Store:
         """Commits, newest first, along first parents. `merged` adds those that merges brought in.
 
         With `id`, only those that wrote, removed or merged in that sample's row or one of its values.
+
+        `since` and `until` are inclusive, and local if naive. After a call with either, no commit lands on
+        the branch with a stamp that it has covered. `since` goes by stamps, which merged commits keep.
+        `until` is refused as `at` is. In a read-only store, give an `until` up to the head's time, or the
+        head's id.
         """
         return logs.log(self.session, ref, limit, _flag("merged", merged), since, until, id)
 
@@ -489,6 +499,21 @@ class Store:
 
 @dataclass(frozen=True)
 class Branch:
+    """A branch, and the calls that write to it. Their data follows these rules.
+
+    In a dict, a column is a sequence with a cell for each row, and columns are paired by position.
+
+    A pandas Series there must have the ids as its index, or the index of the ids' Series. Beside a list of
+    ids it may have 0, 1, 2 and so on. Otherwise pass a DataFrame, or `.to_numpy()`.
+
+    Every cell reads back as it was given, or the write is refused: `[date, datetime]` would lose the time of
+    day, and pandas' periods their unit. A `set` becomes a sorted list, and a field that a dict lacks is null.
+    In pandas data, so is a cell of NaN or NaT, and a NaN among text or lists, while one among a cell's
+    numbers stays NaN.
+
+    A 2-D NumPy array of numbers is a column of fixed-size lists.
+    """
+
     store: Store = field(repr=False)
     name: str
 

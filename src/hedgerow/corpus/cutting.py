@@ -1,4 +1,10 @@
-"""Cuts a part out of a recording, by the clock of a decoding from its start. See `journal/one-clock-for-audio.md`."""
+"""Cuts a part out of a recording, by the clock of a decoding from its start. See `journal/one-clock-for-audio.md`.
+
+A row with times gets that part of its recording as a WAV payload. Lossless audio keeps every bit, and lossy
+audio becomes 16-bit. Surround sound takes WAV's order of channels, unless the row numbers them. Times and
+lengths count the samples of its first track, as decoded from the start, whatever its timestamps say. A part
+that cannot be cut exactly is reported, as is one that ends over 0.5 s after its audio.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,13 @@
-"""From a path as a manifest writes it to a file on this machine."""
+"""From a path as a manifest writes it to a file on this machine.
+
+A relative path starts at the manifest's folder, as does SpeechBrain's `$data_folder/` or `{data_root}/`.
+Kaldi, Lhotse and lists also try the three folders above it and, on a disk, the current one. If two hold the
+file, the row is reported.
+
+To guard private files, what a manifest names must be audio, or lie unhidden within the corpus or
+`--audio-root`. Audio, or a link's target, must lie within `--audio-root` if it is hidden below the folder
+that it shares with the manifest. Links of git-annex count as files.
+"""
 
 from __future__ import annotations
 

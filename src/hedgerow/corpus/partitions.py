@@ -1,4 +1,13 @@
-"""Columns that a partitioned table has only in the names of its folders, such as `split=train`."""
+"""Columns that a partitioned table has only in the names of its folders, such as `split=train`.
+
+A folder such as `split=train`, below those that you name, gives a table's rows the column `split`, for
+`attach` too, unless the file has it or you pass `--type split=skip`. It is typed as in CSV. One such as
+`start=3` stops the import, since it cuts no clip, as does a `duration=3` that its rows' times do not confirm.
+`tag=` may be base64, and counts only beside a `tag=x`, or with `--type tag=text`.
+
+A folder of Delta Lake, Hudi or Iceberg may hold deleted rows, and stops the import: save its rows as plain
+Parquet. So does one of Parquet whose parents may not be listed. `--skip _delta_log` reads every file of any.
+"""
 
 from __future__ import annotations
 

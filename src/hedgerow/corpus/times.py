@@ -1,4 +1,22 @@
-"""Which part of its recording a row means: the columns that say so, and the unit that they count in."""
+"""Which part of its recording a row means: the columns that say so, and the unit that they count in.
+
+The times are a start column (`start`, `offset`, `begin`, `onset`, `from`), with an end (`end`, `stop`, `to`)
+or a `duration`. Of several, the plainest that is not empty counts. `--time-columns START,END` names others.
+
+If an end and a duration disagree, the row is reported, unless the duration is the whole recording's. So is
+one with an empty start that has an end, or whose file outlasts its duration.
+
+The unit comes from the column's name, as in `start_ms`, from the header of SpeechBrain (samples) or NeMo
+(seconds), or from `--times seconds`, `ms` or `samples`. Otherwise numbers with a point are seconds, and rows
+with integers or frames are reported. `5.0` counts as an integer in a column with an empty cell, or if most
+parts would last 50 s or more.
+
+A file exactly as long as its part counts as cut, but is reported in Kaldi, Lhotse, STM and NeMo.
+`--times ignore` says that all are cut.
+
+A line of a table or of NeMo that has a `payload_start` is not cut. If a table's `payload_start`
+is empty, a file that outlasts the line's times is reported.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,15 @@
-"""Settles each column's type once for a whole corpus, so that no shard disagrees with the next."""
+"""Settles each column's type once for a whole corpus, so that no shard disagrees with the next.
+
+In CSV, ids, speakers, transcripts, languages, dates and names that end in `_id` stay text.
+Another column is a number or a boolean only if every cell is one, and `nan` is a number. An empty cell is
+null, except in a transcript. `NA` or `1,5` among numbers stops the import. `1.0e5` is a number, but `1e5` is
+text, since it may be a hexadecimal code. A new column that holds only `nan` stops it too, since that may be a
+word: give its `--type`. Numbers also stop it if the branch's column is text that holds only the likes of
+`NA`.
+
+A number is rounded to its column's float type, and stops the import if out of range. A JSON line with `1e999`
+is left out.
+"""
 
 from __future__ import annotations
 

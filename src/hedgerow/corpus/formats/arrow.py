@@ -1,4 +1,8 @@
-"""Arrow's own files and streams, as Hugging Face's `save_to_disk` writes them. Their columns are read as Parquet's."""
+"""Arrow's own files and streams, as Hugging Face's `save_to_disk` writes them. Their columns are read as Parquet's.
+
+A folder of `save_to_disk` gives the splits and files that its `dataset_dict.json` and `state.json` list.
+Memory must hold a file's largest batch.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,11 @@
-"""Finds a row's clip by its name, in whichever folder or tar it lies."""
+"""Finds a row's clip by its name, in whichever folder or tar it lies.
+
+If a table gives no path, or no audio is where it points, each clip is found by name in the folders and tars
+under the corpus or `--audio-root`. Of several, the one in a folder named like the table wins. Other doubts
+are reported, as where names start again in each folder. A table's gzipped tars are unpacked in `TMPDIR`. For
+a table with no paths, named without its folder, only loose files within three levels are tried. Its first id
+must name one, and be a word of six characters or more.
+"""
 
 from __future__ import annotations
 

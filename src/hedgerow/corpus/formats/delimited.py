@@ -1,4 +1,18 @@
-"""CSV and its relatives: plain tables, Common Voice, and lists with no header."""
+"""CSV and its relatives: plain tables, Common Voice, and lists with no header.
+
+Common Voice's `other.tsv` and `invalidated.tsv` are read only if named. LJSpeech gives `text`, and
+`normalized_text` or `speaker`. A path may be fairseq's `x.zip:offset:size`.
+
+The header must be the first line. If its id column has capitals, all of it is read in lower case. Text is
+never normalised.
+
+Spaces after commas are dropped if the header or every row of a list has them, or they precede anything but
+words. Before words they are text. If the first row and half of the first 50 have them, choose with `--trim`
+or `--no-trim`.
+
+Commas and semicolons imply CSV quoting. With tabs and bars, quotes are plain text unless the file clearly
+uses them for quoting, as a cell of `""` does. In doubt, choose with `--quoting` or `--no-quoting`.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,7 @@
-"""fairseq's wav2vec manifests: a root folder, then a path and its samples on each line."""
+"""fairseq's wav2vec manifests: a root folder, then a path and its samples on each line.
+
+`.wrd`, `.ltr`, `.phn` and `.km` give `text`, `letters`, `phones` and `units`.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,9 @@
-"""A folder of audio files, perhaps with a transcript or a JSON object for each."""
+"""A folder of audio files, perhaps with a transcript or a JSON object for each.
+
+`x.txt`, `x.lab`, `x.json`, `x.original.txt` and `x.normalized.txt` describe `x.wav`, from any folder, and
+`x_mic1.wav` from another, as in VCTK. Two that differ are reported, unless only in line breaks, as Whisper's
+do. Speech Commands' lists give a `split`.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,9 @@
-"""JSON Lines of any shape, which covers Emilia and the metadata of audio folders."""
+"""JSON Lines of any shape, which covers Emilia and the metadata of audio folders.
+
+In JSON, a recording with no transcript may list its clips, as in `segments`. Each is a sample with the
+recording's columns, whose id and duration become `recording_id` and `recording_duration`. A document around
+the list of recordings gives no columns, and a second list stops the import.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,8 @@
-"""Kaldi data directories. Their files are joined by key, never by line."""
+"""Kaldi data directories. Their files are joined by key, never by line.
+
+It reads `text`, `utt2spk`, `utt2lang`, `utt2dur` and `spk2gender`. A list such as `val_wav.scp` goes with
+`val_text`, or else `text`.
+"""
 
 from __future__ import annotations
 

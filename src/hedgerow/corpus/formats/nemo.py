@@ -1,4 +1,8 @@
-"""NeMo manifests, with loose or tarred audio."""
+"""NeMo manifests, with loose or tarred audio.
+
+`text_filepath` fills `text`. Rows marked `_skipme` are kept. Tarred audio lies in the tar numbered
+`shard_id`. A `duration` with no `offset` means the file's beginning.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,9 @@
-"""Parquet, with audio inside it as Hugging Face writes it, or named by path."""
+"""Parquet, with audio inside it as Hugging Face writes it, or named by path.
+
+Class labels become their names, and `audio.path` and any other fields become `audio_path` and the like.
+Made-up ids start at the folder that is named first. INT96 timestamps are nanoseconds, or microseconds in a
+file with a time outside the years 1677 to 2262.
+"""
 
 from __future__ import annotations
 

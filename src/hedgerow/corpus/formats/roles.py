@@ -1,4 +1,13 @@
-"""Which columns of a free-form table are its id, its audio and its segment."""
+"""Which columns of a free-form table are its id, its audio and its segment.
+
+`--audio-column` and `--id-column` name other columns. Every file must have the latter. An `id` that is not
+the id, or a made column whose name is taken, gains `source_`, and `/` in a name becomes `.`. An id column
+that repeats stops the import, unless you named it. `segment_id` and `sid` are no ids if they repeat, hold
+numbers, or are these rows' columns on the branch.
+
+A line such as `Total`, with no words or clip, is reported, unless the branch has that id or you pass
+`--id-column`.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,9 @@
-"""Transcripts that name their audio by its stem: the lists of LibriSpeech and LibriTTS, and NIST's STM."""
+"""Transcripts that name their audio by its stem: the lists of LibriSpeech and LibriTTS, and NIST's STM.
+
+LibriSpeech's lists, as in `*.trans.txt`, give `text`, `normalized_text`, `speaker` and `chapter_id`. Those of
+YODAS count only if the clips have no other transcripts. In STM, channel `1` or `A` is the first, TED-LIUM's
+audio is in `sph/`, and lines marked `ignore_time_segment_in_scoring` are skipped.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,8 @@
-"""WebDataset tars."""
+"""WebDataset tars.
+
+The id is a member's path up to the first dot, or a later one that all its members share. `txt` and `cls` are
+text, each key of `json` is a column, and other members stay bytes.
+"""
 
 from __future__ import annotations
 
