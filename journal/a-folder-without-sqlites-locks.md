@@ -48,3 +48,45 @@ Users other than the owner of both `refs.sqlite` and `objects/` keep their own i
 
 - **The metadata is in `refs.turns/`,** from the first write on such a file system, or the first after a copy by hard links. `refs.sqlite` then only says so. Copy that folder only whole.
 - **Each host keeps its own index,** under `hedgerow-UID` in `TMPDIR`. It can be deleted.
+
+## The protocol, as of 0.9.0
+
+SQLite's POSIX locks all go when the process closes any descriptor of the file, as a program does that copies, hashes or imports its own folder.
+So `sqlite_files.py` relies on none of them. Its own locks belong to a descriptor (`F_OFD_SETLK`), and exclude SQLite's too.
+
+| lock | held | without it |
+| --- | --- | --- |
+| SQLite's shared ranges of the main file and of `-shm` | While the file is open | Another process would delete the WAL, or reset its index. |
+| Opening | To open or close | A process could join between another's look at the files and its recovery or deletion of them. |
+| Writing | For a commit or a checkpoint | Two could write at once. Before 3.51.3, SQLite can also lose pages if the WAL starts again during a checkpoint. |
+
+A read takes no lock of ours. It is repeated if a checkpoint began, or the WAL started again, while it ran. The fourth try takes the writing lock.
+
+The WAL and its index get their rights before their names, so no kill leaves one that shuts other users out.
+
+Each call, and each write again before it is acknowledged, opens the folder afresh if the three files' paths now name other inodes.
+
+## What has committed
+
+A transaction has committed once the WAL's index, `-shm`, counts it. A writer killed in its sync leaves a whole but uncounted transaction, which the next overwrites.
+
+A reader on another host, or with no right to write, reads a copy (`sqlite_copy.py`), and takes only as much of the WAL as the index counts.
+So a writer syncs the index before it acknowledges or checkpoints. With no valid index, or if only releases before 0.6.0 have written, the reader takes the whole WAL, as a recovery would.
+
+On a local disk, a read may show a transaction whose writer has yet to sync the index. If the power then fails, readers of a copy lack that transaction until a writer opens the folder on that host.
+
+A shared file system may keep a file's pages after another host has changed it. Linux drops them on request, but not those that are mapped, in a socket or being fetched.
+So a reader of a copy reads with `O_DIRECT` (`cached_pages.py`). If a file is listed but not found, it has the name looked up again, by a call to `link` that always fails.
+SQLite needs neither, since no other host ever writes the files that it opens.
+
+## Failed syncs
+
+After a failed sync, Linux keeps the pages and marks them clean. So the first process to open the folder writes any WAL that it finds again, before SQLite recovers from it.
+A checkpoint waits for an instant with no readers, since SQLite does not sync a partial one. One that follows a failure writes the main file again.
+
+The first write sets `user_version`, and adds a trigger that fails every commit of a release before 0.6.0, whose collector commits before it deletes.
+The write that raises the format to 6 gives every row its checksum, and makes the second index. The new columns fail the commits of all later releases up to 0.8.0. A reader's seal raises no format.
+If the refs move to a generation instead, the file that they leave gets the trigger first. No trigger reaches another host, so they do not move while a file without it is locked.
+
+The caller's thread watches the engine's (`folder/watch.py`). That gives up once a wait for objects or refs (`stalls.py`) has lasted for the timeout, or the engine's thread, or one that works on the index or the leases, has not run for as long.
+The try is then cancelled, though a commit that it has begun may land.

@@ -40,3 +40,23 @@ A hard link is one more reason why a generation is not ours.
 `tests/storage/test_hosts.py` stops a writer at each of its calls to the disk and to SQLite in turn, while two other hosts take three turns. It then requires that nothing which anyone had read changes, unless the write was acknowledged.
 A seeded test does the same with four hosts and random pauses. Both run on one disk and through a `bindfs` mount for each host, and both fail without the look at the baton after a write.
 None of this has run on a real NFS or Lustre.
+
+## The protocol's finer steps, as of 0.9.0
+
+SQLite's writers must share locks and memory, so they must share a **view**: a kernel's boot and a mount, or any access to a local disk.
+Each view that writes has a **generation** of the refs to itself (`turns.py`). The first is `refs.sqlite`, and belongs to the local disk. Later ones are folders in `refs.turns/`.
+
+One folder there, the **baton**, is named `NUMBER.STATE.GENERATION`. It changes only by a rename, which one process wins. The number rises each time, so no name returns. To take the turn, a process:
+
+1. renames the baton to `closed`;
+2. copies that generation, as a reader does, into a new folder whose name has the revision that it saw first, and syncs it;
+3. renames the baton to `open` with the new generation, or with the old one if the copy failed;
+4. deletes the earlier generations. Another view's index stays for a day, since a paused process may have it mapped.
+
+A writer looks by an `rmdir` of the baton, which the server itself must refuse. A reader of a copy lists the folder. It may also answer under the same closed name, if every new folder names the revision that it read, or a later one.
+
+A process leaves each turn that it sees begin alone for a second, only to keep busy hosts from starving.
+
+A main file with two hard links belongs to no view. So after `cp -al`, each folder starts a generation of its own.
+
+Before the first generation is copied, `writer/lock` becomes a plain file. Releases up to 0.6.0 keep their turn in a folder of that name, and acknowledge nothing without it.

@@ -78,3 +78,32 @@ checkpoint while one member of three was away. Deleting the checkpoint's draft g
 and it returns as no voter, so the cold start waits for the absent member. A missing file says nothing bad of the disk, and memory still has everything. So such a
 checkpoint is now given up and the files inspected, and a rewrite begins again. `test_vanishing_files.py` deletes each kind of file before each step of each kind of write;
 all 15 cases failed before. Other errors still end the process, since after a failed sync nothing is known of the files.
+
+## Answers, recovery and files, as of 0.9.0
+
+Each **member** holds the whole map in memory and the journal on disk. One is the **leader** for a numbered **term**.
+It decides each transaction at once, and sends its decisions to the others in **batches**. Each batch's hash covers the one before.
+A **voter** is a member that counts towards a majority. The quickest majority, and one more, get each batch at once. The rest get them every 0.1 s.
+
+| answer | is given once |
+| --- | --- |
+| A transaction succeeded | A majority of voters have synced its batch. |
+| A transaction's guard failed | All that the guard saw is committed, and a majority of voters have since confirmed the leader. |
+| A read | A majority of voters have confirmed the leader, after the read arrived. |
+| An operation's first read | At once. The operation's last transaction fails if the leader has changed since. |
+
+A process's reads, transactions and appends travel as lists. With over eight calls waiting, or many requests that are slow anyway, the leader keeps a **beat**: it rests after each batch, for up to 30 ms, or 55 on 31 nodes.
+Its answers say when the next batch leaves, so each front sends one **round** of calls for each, and each trunk's queue makes one pack. The beat stops while many rivals wait for their turns.
+
+Nothing may hold a member's loop for 0.17 s, so scans, checkpoints and snapshots read the map a page at a time. `journal` and `home` run at a higher priority than the node's other roles.
+
+- **If only its process restarted,** it stays one, provided that its files have every promise and acknowledgement that it sent. Each is first noted in a **witness**, in its supervisor's memory.
+- **If there is a leader,** the member copies what it lacks, or a snapshot if it is far behind. It votes once it has synced the opening batch of a new term.
+- **If voters are a minority,** as after most have restarted, there is a **cold start**. All members that are not away must be present, and a majority must have intact files. The best journal leads.
+- **If its files are damaged,** or another store's, it sets them aside. A lone member waits for an operator instead.
+- **If its files vanish while it runs,** even in the middle of a checkpoint, it writes them again from memory. If a write fails in any other way, it restarts.
+
+Before it acknowledges a batch, a member also syncs its position to `high-water`, beside `journal/`. If most have been further than the journal that they elect, the cluster reports older metadata.
+
+The newest `batches` file holds 4 MiB of blocks beyond its end, for when another program fills the disk. A checkpoint that does not fit is put off.
+A member writes a new checkpoint once its batches reach 16 MiB and three times the last one's size, and also every minute (less often for a large map), so that files do not rot unseen.

@@ -51,3 +51,20 @@ The cost is a wait. If all who could know are emptied first, or every member res
 They kept the bad disks a minority of every past set of voters, and had no map. `parting_world.py` has the real `Membership` and `Hindsight`, and puts founders back whole. Every storm now checks each snapshot, also with any number of disks harmed.
 At first only 12 of 30 such storms had a stale start, since late messages warned the founders. A cut now loses those too.
 `OldMajority` changes the voters in the second history. `test_storms_on_files.py` runs four kinds of storm on the real files, and ends two of them with a minority dead. Its first run found [an empty leader](bugs/outdated_founders_elected_an_empty_one.md).
+
+## The rules, as of 0.9.0
+
+Past voters that all have old disks could start a second history, whose terms soon pass the first's. So a journal remembers its **lineage**, which is every change of voters, and who led each of its last 4,096 terms.
+
+A journal that lacks a committed change gets no vote and stops leading, and no node or client that knows of the change takes its answers. A member that starts listens for 1 s. It learns of a change from any member, from the map, which later nodes send it, from an added machine in its cluster file, or from `secrets/voters-term`, a JSON array of the map's `origin` and `voters_term`.
+Founders that have none of these cannot know.
+
+| if a leader's journal lacks what a member has committed | the member |
+| --- | --- |
+| and has a salvage | Sets its files aside, and follows. |
+| and has a later change of voters, and some member went from that history to this one | The same. It ran a stale store: `status` says so, and no object is deleted. |
+| otherwise, or if both have changed their voters | Keeps its files, and waits for an operator. |
+
+Each change records who had followed its leader. A member that finds itself there knows that its disk went back, and tells the others.
+
+A member that is over 4,096 terms behind sets its files aside too.

@@ -95,3 +95,14 @@ Reads of clips of 160 KB on a quiet machine of 32 cores, in ms: the median of th
 | 500 clips by id, one at a time | 482, 593 | 497, 534 | 1,218, 1,255 | 1,057, 1,307 |
 
 Scans gain because chunks are read straight into the answer. One clip by id is a miss: it opens a second object, which takes the engine from 245 to 272 µs. The runs of that row vary by more than that.
+
+## The protocol, as of 0.9.0
+
+1. The client sends the rows with hashes in the place of such payloads. A replay or a refusal ends here, as does a write of audio that the store has.
+2. The front asks the index, where parts claim their hashes. It has the copies of those parts hashed, and answers with the chunks that have no sound one.
+3. The client sends those in parts, four at once, to any fronts, which hash them. Then it sends the rows again.
+
+A part with no sound copy is made again from the import's chunks, if they are all of its own or cover its damage. Otherwise an import that meets a row which needs it is refused.
+The row keeps each payload's place, so a read needs no index. Nodes write parts past the page cache, so the first read comes from the disk.
+A payload larger than a part is cut into **chunks**, which the front reads back to check it.
+Up to 4 MiB of them travel with their rows, and the front takes these steps itself.

@@ -67,3 +67,16 @@ Rebuilding a cell also replays its links, in time that grows with the square of 
 - A clash of types is reported alone, without the cells that also conflict.
 - A removal made in format 2 names only bits. [Its type comes from what is stored](bugs/old_removal_keeps_out_a_value_of_another_type.md).
 - Two values with the same bits whose types clash only where they are null can have one name. [A ruling tells them apart](bugs/removal_keeps_out_a_value_of_a_clashing_type.md).
+
+## The terms, as of 0.9.0
+
+Puts and removals have the **time** of their commit: the number of the last segment that its op record lists.
+A write or removal that the other kind overtakes appends one more before it lands, so times follow landings (`engine/drafting/landing_order.py`).
+`remove` marks its removal as a **withdrawal**. While no row stands, it refuses imports, and the rows of a side that lacks it.
+
+| term | meaning |
+| --- | --- |
+| **anchor** | The address for which the keys of an id and a payload are stored. It is the row's own while the row is held. A row's revision lists one for each payload, so hidden keys have a place. |
+| **patch** | A segment of new revisions of values. The highest address that a commit holds for a cell is the one that stands. |
+| **link** | The address of the revision that a value's grew from. Most store nothing else, and their sets are rebuilt only when both sides of a merge changed the cell. |
+| **contested** | Of a segment: it has rivals, or values for rows that are not held. No merge takes it without looking. |

@@ -59,3 +59,10 @@ A cluster of 0.6.0 was opened, grown from 3 to 5 and shrunk again in the same wa
 - **Even numbers.** A zone has two votes for about a tick while its voter changes. Between one voter and three there are two, and both are needed.
 - **Seats are never dropped,** since an older "away" could then come back. Each machine that ever voted adds about 25 bytes to each message and record.
 - A cold start takes up to 1 s longer.
+
+## The steps, as of 0.9.0
+
+The cluster's map says which machines should vote. The leader copies the journal to each new one, a **learner**, and then adds or removes one voter a term, in the term's opening batch. It notes the voters in force in the map.
+
+A voter that is down goes before its successor comes, and a running one after. A step waits unless a majority of the next voters are up to date. A leader that is to go first hands over.
+While a zone's vote passes to another of its machines, the zone has two, and a majority of zones that leaves it out is a quorum too. A machine that is silent for 10 s is passed over.

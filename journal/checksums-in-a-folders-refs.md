@@ -33,3 +33,17 @@ In 500 more, of a store in which only a pin held a clip, `gc` deleted nothing th
 The check at opening took 0.9 ms for 1,000 rows, and 128 ms for 100,000. With every row's checksum, it took 2.8 and 269 ms.
 
 **Left.** Rows that were damaged before the upgrade get a checksum as they are. A process that had the folder open could miss a key that was damaged meanwhile. We saw that fail an assertion, and hold a read for ever. [A second index](proving-a-key-absent.md) ended it.
+
+## The checks, as of 0.9.0
+
+SQLite has no checksums in its main file, and silently ends a WAL at a damaged frame. Either could hide a pin from the collector. So each of these raises "refs.sqlite is damaged":
+
+| check | when | what only it finds |
+| --- | --- | --- |
+| A row's checksum (`sqlite_checks.py`) | At every read, and for all rows before each collection, `check` and `backup` | A changed value or revision |
+| Two indexes of the keys, which must give the same rows | At every read, and for each key and guard of a commit | A key that one of them hides, or leads to another row, while a process has the file open |
+| The complement of the count of commits | At every commit | A revision that would be given twice |
+| `PRAGMA integrity_check` | Before each collection, `check` and `backup`, as a process opens the folder, and after any sign of damage | Damage where no call has looked yet, as in the list of free pages |
+| The checksums of the frames that the WAL's index counts | Before a recovery, and in a copy | Commits that a recovery would drop |
+
+A folder of an earlier format has only the last two checks, until its first write. Nothing checks the `-shm` while it is in use, since it is then the processes' shared memory.

@@ -69,3 +69,17 @@ Now a waiter looks for the outcome at each renewal, and an attempt whose op id h
 
 **We did not find where that attempt stood still.** Nothing was logged, and 2,044 merges that were each sent three times at once, with leases after 8 ms, did not hang. [A likely cause](bugs/retry_waits_for_its_own_lease.md) was found later.
 So a front now logs a request that has run for 20 s, with the chain of what it awaits. An attempt that hangs before it lands, and is never resubmitted, still holds up a collection until its call fails, after 300 s.
+
+## The gates, as of 0.9.0
+
+Each request declares a **class**, such as `write`, `upload`, `lookup` or `scan` (`api/costs.py`). A front has a **gate** for each, with so many seats and bytes.
+Requests wait there unread, and the token that holds the least goes next.
+A gate has a quarter more as spare room, of which a token may take no more than it leaves. So a crowd that is stuck inside keeps no other token out.
+A token that holds nothing may also bring one upload past a full gate, but one of over 256 MiB only while the machine has memory to spare.
+A request that reads far more than it sent, like a look-up of long recordings or a merge of reruns, waits for that room at a second gate (`front/appetite.py`).
+
+TLS handshakes wait their turn too, the newest first, and one whose caller has left is skipped (`calls/listener.py`). TLS runs in aiofastnet, with no buffer for an idle client.
+A front with over 256 requests is **crowded**. It opens only 40 connections a second, and says so in its signs of life. Clients then bear its silences for longer, and a lone caller checks no other node's health.
+
+Slow clients may together hold a quarter of a gate. The body of any other waits in a nameless file in the node's folder, up to 4 GiB for each front.
+Heavy work gives way while a quick request is in progress. A read stops when its client goes. An operation goes on, since a resubmission joins it.

@@ -48,3 +48,28 @@ Both run beside the load, ignore the timeout, and outlast each outage of up to 6
 after 1,000 forced deletes, a day after one, or within about two days of an upload of audio. One that a node missed is repeated when all nodes answer again, and one that ran in the week after a cold start may be repeated when that ends.
 
 A full collection reads the refs, the new commits and the garbage. The first after an upgrade or a restore reads all history. It works when a disk, its inodes or a quota run out, in a bucket too. For that a folder reserves half of what it has stored, up to 16 MiB, in `writer/`. On a shared file system it also holds room to copy its metadata. The next `gc` that ends with room to spare takes it back. Unless `gc` asks, the next waits 20 times as long as the last took, or less if that freed over 10,000 packs of commits.
+
+## The steps in full, as of 0.9.0
+
+1. Close and sweep all epochs, and count the links of the packs in their new ledgers.
+2. **Condemn** each pack and part that no ref reaches. A request that names one of those commits by id now waits.
+3. Open an epoch and close the earlier ones. Every running operation now knows what is condemned.
+4. Count those epochs too, and look again. This time only what is condemned may go, so every other pack holds what it links to. So do the refs, and every head that an op record has named since step 3.
+5. Spare each condemned pack or part that is now held, and record the others as **gone**. Their commit ids now raise `NotFound`. A read asks that once it has its answer, unless it knows of a pin.
+6. Save the tally without their links. Then erase their segments from the log, and delete the objects by name.
+7. List the epochs that are new or **untidy**, and delete what nothing names.
+
+The tally is saved whole, in one transaction, with the epoch up to which it has counted. So each pack's links are added once, and taken off once.
+It is made again from all history after a restore, a lack of room, or the loss of part of it or of a pack between those two moments.
+
+An epoch is noted as untidy while objects in it are being dropped, when a deletion there is put off or missed by a node, and when `check` finds an orphan in it.
+Garbage can also come back, by a late put or on an old disk. So all epochs are untidy once the map has changed, or a voter has stopped or started. Each collection then lists about a million entries of the log, newest first, and calls for the next. Otherwise a collection takes some by lot: about 1,000 entries of the log, or an eighth of the new ones.
+
+A dead collector is replaced within about 40 s. Until then a condemned commit may be `Unavailable` by its id.
+If a pack is lost before it is counted, the op records of its commits give their parents and segments. Where one has none, as a root or a subset does, every pack up to its epoch is kept.
+A pack is kept whole if any of its commits is reachable. To keep objects that no commit refers to, list them in a `Root` record, under a key that starts with one of `ROOTS` in `format/records.py`.
+
+A part is published by joining the log, so an upload holds no epoch open, and routine rounds keep every part.
+A write names a part only if, after its epoch began, it finds it neither condemned nor gone. So either the second look sees that write, or the write sends the bytes again.
+
+While an upload renews its lease, no part is condemned that is as new as its beginning.

@@ -37,3 +37,9 @@ A backup writes one folder, so its client binds it. It no longer reads each pack
 - The leading front still handles every name, and reads the whole log once to find the archive.
 - During a move, copies are verified by name, as before. So are packs whose segments have parts, or are of another epoch.
 - A delegate reads from any holder. Sending each pack to a front on one of its holders would save the network on large clusters.
+
+## As of 0.9.0
+
+One front leads a `check` or a full collection, and follows the links. It sends the packs of each epoch, 4,096 at a time, to the fronts of all nodes.
+For a collection they read the links. For `check` they also test op records, seals and the index, and vouch for the packs with which nothing is wrong. The leader examines the rest, and repeats any request that fails.
+Each holder verifies an epoch's copies in the order of its disk. Both jobs save their place, and resume.

@@ -48,3 +48,15 @@ A follower that flapped or restarted changed the leader in 1 trial of 16. That l
 
 The upgrade from 0.3.0 reads the old refs through it. All of that is in `cluster/node/migration/`.
 `machines.json` names each node's ports, so `Node.ports` still takes the two old ones. Otherwise the note would have been dropped as damaged, and with it the guard against a harmful cluster file.
+
+## The times, as of 0.9.0
+
+A member that has heard no leader for 0.5 s, or whose connection to it closes, polls the others. It asks for votes only if most voters hear none either and have no better journal,
+so a member that comes and goes deposes no leader.
+
+Those that could win take turns: by how fit their machines are, then by their journals, then by lot. The first goes at once if all the others have answered, or else after 0.1 s. Each later one waits 0.2 s more.
+If two ask together, they are refused, and start again at once. Turns only save time: any member may safely ask at any moment.
+
+A leader that hears no majority for 0.2 s says so, and its followers count it as silent. It resigns after 1 s of that, or if its machine starves it of over a fifth of its time, and a follower's of far less. One that loses under a third first serves for a minute.
+A caller asks the members in its map for the leader, which may be a newer machine. While its calls are slow, it asks one follower at a time whether that still hears the leader.
+It waits 2.5 s for an election. But while a member names a leader that the caller cannot reach, its calls fail within 0.05 s, so that the work goes to another node.

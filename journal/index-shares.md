@@ -69,3 +69,22 @@ A copy needs 17 to 20 bytes of memory for each row, and 0.2 more for each key th
 The holders of the first share also keep 14 bytes of disk for each old op id. If 3 of those do not fit in memory, an operation costs a few reads.
 
 Any two failures cause no pause. After 5 s of a holder's silence, another makes a copy. The index is also stored as objects, at 14 bytes a row before coding. So if all three holders of a share fail at once, new ones answer from those. A large write waits until each has fetched about a seventh of the share, and repair pauses for up to 15 s meanwhile.
+
+## The protocol, as of 0.9.0
+
+Claims are hashed into 32 slots, divided into **shares**. A writer sends its claims to every holder while it
+stores the segment, and asks the quickest. Claims that do not come are read from the segment.
+A busy front keeps to each share's first holder, with one message a round, and tells the others in bulk. One search answers a round of all fronts' messages.
+
+In a cluster, archived op ids have a share of their own, on the holders of the first. So branches and deletes wait for no other. Until its runs are stored, as just after an upgrade, the others answer.
+
+The leader's `home` asks every holder how far it has read, each second, and moves shares in the map. The first holder's keeper **stores** each run as objects. A new holder takes those, and reads only the rest of the log, for which all other holders hash ids.
+It answers once it has the two ends of each run's file: a search first fetches the blocks that it reads, and the rest follows. On busy processors, moves and all but urgent repairs give way.
+The old holder drops its files once the new ones have theirs. No answer rests on the map: a question names its slots and a place in the log, and only a holder that has read that far in those slots answers.
+
+A holder that nobody asks hashes its newest claims only when a question comes. New claims stay in memory, and then go to an unchanging file, a **run**. One filter in memory, the **guide**, says which runs may have an id.
+A run sorts its values by producer and address, and keeps their **coverage**, a bit for each address, apart from the rest. A node unites each active producer's coverage in memory. An attach that meets none of its bits skips those runs.
+Segments that make the same claims, as exact reruns do, are indexed once. Reruns with other cuts make a **crowd**, and a question that meets one waits in a lane of its own.
+An index that finds a segment lost goes on without it, and names it in its answers. Only a version that holds it, or needs it for its past, refuses.
+
+A missing, damaged or foreign run is fetched from its objects or computed again. Meanwhile, or after 0.35 s plus a round, another holder answers.

@@ -61,3 +61,21 @@ Now a replace, or an import that was half duplicate, merges with no probe and no
   what it did beside 100, since the shared part is written again now and then. Compressing large packs made it 1.0.
 - After 1% of 400 keys changed, one segment for the union of the changed rows still scanned 3.8 times slower, for its 2% of gaps.
   Storing the batch whole when over half of its rows changed gave 2.1.
+
+## How a plan gets its turn, as of 0.9.0
+
+It stores a new segment only to combine two revisions, or to move values to the target's copy of a row.
+
+The trunk keeps moving, so the front's **plan** of these changes lists the facts on which it rests, its **premises**.
+The trunk's queue checks them against the current head, and lands up to 256 merges with one pack and one transaction. If a premise has failed,
+the front plans the affected segments again. After two failures, the queue holds back the merges that would spoil it. If other processes spoil it still, a **notice** in the metadata has them wait too.
+`protect` and `delete_branch` swap the ref outside the queue, and get their turn by such a notice. So does a swap that has lost its races for 2 s.
+In a cluster, others are held back for 2 s at most. A front that needs longer hands the request to the leader's node, which has no such limit.
+Such a request has gates of its own there, and is never handed on, so fronts that disagree on the leader cannot wait for each other.
+If it fails there, two other nodes try it, under a quarter of the reservation that the first would need. Failing those, the first does it, with no limit.
+
+In a folder, a notice for over 2 s carries its request, as an **errand**. Data of over 4 MiB lies in an object, for processes with memory to spare. Once the holder has shown life, a process that waits runs that under the same op id, for 2 s or a sixteenth of the notice's time. So its wait depends on its own speed. The request must have the hash of a notice that still stands. A collection drops the notices of operations that have no lease.
+A process that keeps losing the race for the log's end hands its entries in, and whoever appends next writes them first.
+
+A large plan is **prepared**: its front stores the new tree, and the queue only replays on that what the branch did meanwhile.
+A fork's first write keeps its plan, which the usual merge just tries.

@@ -61,3 +61,36 @@ After 2,500 one-row merges and growing from three nodes to seven, the worst disk
 
 **Drops on a healthy cluster.** On 13 nodes of an overloaded machine, keepers placed 693 objects in about 800 cycles. Most were under 2 KB, and on all 13 machines.
 One stall makes a put doubt every owner, and its budget for spares was counted in bytes.
+
+## The finer steps, as of 0.9.0
+
+| when | who finds it | what happens |
+| --- | --- | --- |
+| An owner lacks its fragment | It follows the others' lists of new fragments, and saves its place in each. | A node that lists the object rebuilds the fragment for it, and those of other owners that are catching up. |
+| A fragment is damaged | A reader, `check` or the scrub | Its holder rebuilds it, from other damaged ones if no two are damaged at one offset. |
+| A spare has a fragment, or k is low | The holder, once all the owners are up | It **places** the object. |
+| The map has a new layout | Each machine walks a share of the slots. | It places every object that differs. |
+
+If an owner is away, a spare stands in or k gives way, and nothing is dropped. Such gifts leave a tenth of a disk free. One that lets its holder drop as much may use half the reserve, and so comes last. A refused gift defers only its own object.
+An order names a version of the map. A keeper with a newer one ignores it, and one with an older does not answer step 4. So two movers cannot undo each other.
+
+After an epoch's last drop, the small records that are left between holes in its log are appended again, read back, and erased. That frees their blocks.
+
+A holder refuses a gift that it has deleted in the last 30 days. An object that is still readable 10 s later was restored, or its holder missed the deletion, and it is moved like any other.
+
+Each machine reports how far it has walked. Any that sees all slots done ends the move. The slowest walk is saved every 30 s, or 5 s after a setback, as the map's watermark, and walks begin again there after any change or crash.
+
+While users put or read, each mover places one batch of 4 MiB at a time, and rests as long after each. Otherwise it places three at once.
+Between moves, while writers give its disk 24 MiB a second and 5% is free, a mover places only one batch in 30 s. So `misplaced_copies` may grow until a peak ends.
+
+A move waits for a full disk, and for an object that cannot be read without a silent machine. A walk passes garbage, what no put can have acknowledged, and what only a dead machine could complete. It hands damaged copies on as they are.
+
+A machine is **given up** if an operator replaced or retired it while it was down. Before it leaves, one mover **calls the roll**: it looks for each published object by name. If the others cannot supply one, only `cluster accept-loss` ends the move. The map then notes that loss, until its objects are back or deleted.
+`cluster/map/safety.py` decides whether a move may begin.
+
+For that it must hear from all the other zones, or from all but f − 1 while those are whole. Up to f zones count as empty after 20 s of silence, if they are given up, dead, or **excused** by a minute's silence during a move.
+The map first notes that they may have last copies. Nothing is then called absent without their word, until a move takes them back or retires them.
+
+If it cannot rebuild an object that may have been acknowledged, it notes that, and never denies having had it.
+
+During a move it first commits a new version of the map. That voids the orders and the walks that counted on its disk.

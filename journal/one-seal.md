@@ -24,3 +24,15 @@ Two more guesses hid commits. A reading from before the previous stamp was ignor
 A question hops over one such run at a time, and a single wrong clock makes none. The price: a write by a clock a year behind has that year refused, except at stamps.
 
 **Left.** A wrong clock gives its own commits wrong dates.
+
+## The rules, as of 0.9.0
+
+Commits are stamped, and tokens expire, by the median of the members' clocks. So a minority may be wrong.
+If those that answer differ by over 2 s, and are too few to outvote each other, a newly started node answers `Unavailable` to writes, questions about a time, and tokens that may have expired.
+A folder uses the clock of the host that writes.
+
+**Stamps** order commits: each is later than its parents'. A commit is stamped before it lands. So any question about a time after a branch's head, and any `log(since=)`, **seals** the ref with that time.
+That fails the swaps under way, and every later commit is stamped after the seal, whatever its writer's clock. A reader that cannot write, as of a backup or a full disk, is refused beyond both head and seal, and told the head's id.
+
+So a fast clock's stamp or seal passes on to later commits. A writer whose own clock is over 2 s behind its stamp records that too, and `Commit.time` shows it.
+`since` goes by stamps, so a poller misses nothing, though it may see a commit again. For that, a log's present is the later of the store's clock and the caller's: it waits up to 30 s for the latter, and is refused beyond. `at` and `until` are refused between such a commit's time and its stamp, and while the next stamp is over 2 s in the future. The stamp of a commit, and the seal that one followed, are always answered.

@@ -19,3 +19,24 @@ On 13 machines the profile was flat too, and mostly of messages, whose number fo
 
 In a soak at 14 cycles a second, one keeper grew from 108 MB to 325 in 26 minutes. Bundling and compaction use a reader for each step, which was in a cycle with its memos. A busy worker searches for cycles only after 256 MB of growth.
 The memos are now made when first used.
+
+## A round, as of 0.9.0
+
+An operation whose epoch closes starts again. One that has run for 2 s takes a **lease**, and the collector waits for it.
+A lease that is not renewed for 10 s lapses, which only restarts its operation. While a lease is held, nothing from its epoch on is swept.
+
+One keeper, or a folder's writer, runs a round every 30 s, or sooner under load. A round reads no commit. After about 90 s of failed retries, another keeper takes over.
+
+1. **Close** every epoch but the newest.
+2. **Mark** the objects that those epochs' op records name. So branches may move meanwhile.
+3. **Sweep.** Save the marked names as the epoch's **ledger**, and delete its other objects, unless they may be lost writes.
+4. **Archive.** Move op records, old log entries and packs that still ride from the metadata store into objects. The records of 1,024 old blocks of the log then move onto one **shelf**.
+5. **Delete strays:** objects that a paused writer put in an epoch after its sweep. Each round looks in a few old epochs.
+6. **Park** the idlest refs beyond 50,000 in sorted tables among the objects. An operation that names a parked ref first puts it back.
+
+7. **Compact** swept segments of up to 128 rows and 16 KiB: copy those of each 4,096 log entries into large ones, which scans read in their place. A full collection drops each copy that has a row which it frees.
+
+The next round waits only for the ledgers and the op records' move, so a slow holder or index does not make the metadata grow.
+Steps 4 and 6 keep it within memory. They delete a key only once all epochs from before its move have closed,
+so no operation misses it.
+An archived key leaves only in a round that has read it back from its segment. So an interrupted round can only archive a key twice.

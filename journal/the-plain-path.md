@@ -81,3 +81,10 @@ So a front gains about 0.7 to 1 ms. **The aim of 2.5 ms for all of a small cycle
 
 - **Sharing one read among the forks of a turn,** through a batcher. Under a beat a read waits for its round, and forks that came meanwhile waited for the next. A branch took 1.8 times as long as a delete, against 1.4 now. Lists already send equal keys once, so each fork now reads for itself.
 - The first differential test failed on nine seeds of twelve, and none was the path's fault. Random latencies reordered the collector's calls, leases took revisions, and the simulator's homes repeat a failed landing.
+
+## A write's short cuts, as of 0.9.0
+
+In a cluster, a pack of up to 8 KiB, or a queue's of 64, **rides** in the transaction, and becomes an object later. A front that has just made or changed the branch skips the read, and the swap checks its **guess**. A new branch likewise guesses that its name is free.
+A fork's first write, if it has no rivals and no new types, takes the **plain path**, with no draft or queue (`engine/writing/plain.py`).
+
+Once a branch takes a merge, or two writes race, it is **shared**, and its queue makes the pack and the swap.

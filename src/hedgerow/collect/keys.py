@@ -1,4 +1,72 @@
-"""The collector's own keys, and reading and changing many keys without disturbing other users of the refs."""
+"""The collector's own keys, and reading and changing many keys without disturbing other users of the refs.
+
+docs/reference/format.md has the notation, and the keys that every store has. These are the others, each with
+its value.
+
+`upload/RANDOM`: an epoch. An upload began then. It rewrites this key while it moves.
+
+`unheld/LINE`: a time. The line was deleted by force since the last full collection. A tab, `parts` and a date
+stand for that day's uploads.
+
+`published/OBJECT`: empty. The collector wrote it, in an epoch not yet swept.
+
+`retired/OBJECT`: empty. It was dropped from a root or the log, and will be deleted.
+
+`lease/RANDOM`, `lease/op/OP_ID`, `lease/errand/…`: an epoch. A slow operation wants it kept open. A
+resubmission finds the second kind.
+
+`collector/parked`: `[revision, epoch, replaced]`. Leaving refs and tombstones up to that revision are in the
+tables, as readers know from that epoch on. `replaced` has the roots of the tables that the last one took in.
+
+`collector/spared`: `[accepted, looked, until, lives, garbage, ahead, own_epoch, own_until]`. `until` maps
+each unpublished object that may be a lost write, or the 8 digits of a whole epoch, to when it becomes
+garbage, in seconds since 1970. `lives` are the random ids of the journal's processes at the last look.
+`garbage` lists the objects in `until` whose epochs closed without publishing them. Unless `ahead` is absent
+or 0, the whole epochs from it on spare nothing that their ledgers list. The collector's own objects up to
+`own_epoch` are kept until `own_until` if they are replaced. Only releases before 0.6.0 use the first two,
+which are times.
+
+`collector/spared/OBJECT`: seconds since 1970. Such an object is kept until then, unless `collector/given-up`
+was written later.
+
+`collector/replaced/OBJECT`: seconds since 1970. When this block of the log, or object of a table, was
+replaced. It is kept for older metadata while the key stays.
+
+`collector/refused`: list of texts. The id of an `accept-refs` that a lost table or block refused, and then
+the marks that the metadata did not know. Any other call is accepted while those are the same.
+
+`collector/given-up`: list of bytes. The first 8 bytes of the hashes of up to 32,768 objects that lay in
+unswept epochs at the last `accept-refs`.
+
+`collector/unrecorded/COMMIT`: list of commit ids. `accept-refs` gave up their lost op records. The key has
+the first.
+
+`collector/compacted`: a number. The small segments of rows before it have been compacted.
+
+`collector/unfreed`: empty. Some node missed the deletions of the last full collection, or that left old
+epochs for the next.
+
+`collector/hold/RANDOM`: an epoch. A backup's hold, rewritten while it copies.
+
+`collector/withheld`: empty. Some garbage has been kept for a backup since the last full collection began.
+
+`collector/unchanged`: empty. A restore writes it. A round deletes it before it archives the record of a later
+operation.
+
+`collector/full`: the bytes `undecided`, or empty. A full collection is under way. If empty, some condemned
+packs may be gone already, so a successor must not spare the rest unexamined.
+
+`collector/full-lease`: empty, or an epoch. It is rewritten while that collection is alive.
+
+`collector/checking`: `[first, stop, counts, packs, segments, saved, orphans]`. A check has found nothing
+wrong in the epochs from `first` up to `stop`, which link to those earlier packs and segments. `orphans` has
+hashes by epoch, for the oldest of them.
+
+`collector/untidy/NAME`: list of epochs. Garbage may still lie in them. A name that ends in `?` rests on no
+sign of it.
+
+`root/survivors`: `[objects, ...]`. Only formats 1 to 4 use it.
+"""
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Mapping

@@ -4,6 +4,24 @@ A pack **links** to its commits' parents, the other packs that they keep, their 
 It names them by their hashes, so links never change and make no cycle. A pack is **counted** once, when its epoch has
 been swept, and its links are taken off once, when it is gone. Then whatever no ref reaches has a count of 0, or is
 linked only from packs that no ref reaches. So all garbage is found from the few with 0, the **loose** ones.
+
+It is stored as a map from texts to numbers, 0 if absent. `recent` has the latest values. The rest lie under
+any `root`, in nodes like those of a table of refs, but of any epochs. These are its keys.
+
+p and a pack's name, or s and a segment's number (12 digits): How many counted packs link to it, less 1 once
+it is counted itself.
+
+? and such a key: 1 if it is loose.
+
+u and a pack's name: 1 if it was lost before its links were counted.
+
+l and an object's name: 1 if it holds a ledger.
+
+e, an epoch (8 hex digits), and < or >: The first, or the last, of that epoch's counted entries in the log.
+
+!epoch and !entry: The first epoch that is not counted, and the last entry that is.
+
+!machines: A checksum of the map and of the voters' lives, at the last collection.
 """
 
 from collections import Counter

@@ -1,4 +1,9 @@
-"""What a detach named. It leaves no revision in a cell that was empty, but must still keep out results in hand."""
+"""What a detach named. It leaves no revision in a cell that was empty, but must still keep out results in hand.
+
+A commit that is a detach has `detached`: `[producer, keys?, cuts?, steps]`, where nil means all keys or all
+rows. `steps` is a Zstandard frame of `cuts` `i64`: the differences of the addresses at which ranges of the
+anchors that it named start and stop. The nearest are joined beyond 65,536 ranges.
+"""
 
 from collections.abc import Sequence
 

@@ -1,6 +1,57 @@
 """What a commit remembers of reverts, detaches and repeated merges, where the states of segments cannot say it.
 
 Formats 2 to 4 kept all of it in one map of text. Only `from_text` knows that form.
+
+A subtree has the depth of the commit that stored it, and the greatest `merged_at` and least `reach` under it,
+or 0. These are the stored kinds, each with its keys and then its values.
+
+`standing`: the ids of a reverted merge's source and of the merge, with a space between. `[op_id, merged_at,
+earlier]`. The revert's op id is empty if that was reverted too. `merged_at` is in Unix seconds, and not
+before the source's time. `earlier` has `[commit, op_id]` for each undoing of a revert that was itself
+reverted.
+
+`reverts`: the op id of each revert of a merge in the history, on any branch. The keys of `standing` that it
+set.
+
+`detaches`: a line. `[removals, op_id]` of its last detach in the history. A merge keeps the later.
+
+`merged`: `LINE/` or `LINE/OP_ID`. `[commit, before, depth]`: the last commit of that line whose merge brought
+part of a segment, or counted what that revert keeps out. It has the head that it was merged into, with the
+note before it, and the greatest depth of those notes' commits. Up to format 5, the former has neither. A
+subset starts with none.
+
+`joined`: a line. A depth up to which its `reverts`, `detaches` and `taken_back` are all here. Readers can
+ignore it.
+
+`missed`: JSON. A count that is odd while an undo of format 4 stands which missed what a subset left out. The
+JSON is `[[whole, then, last, before, column, subset], op_id]`: the subset's source, the reverted commit (for
+a detach, that source) and its `last`, then a reverted commit's first parent, or else the detached key and the
+line of the branch's nearest subset. A merge keeps the greater count, if its target comes from a subset of
+that source's line.
+
+`taken_back`: a segment's number. A count that is odd if a revert took back that segment of format 4's
+`/removed`.
+
+`reach`: the op id of a revert in `reverts`. The least depth at which a fork of the first parents may have
+what that revert keeps out or ends, or -1 for any source. A revert with no such fork has no note.
+
+`witnesses`: the last segment of a reverted merge's source, in decimal. 0. The empty key has the depth from
+which this kind and `reach` are complete. Merges pass on neither, and readers can ignore both.
+
+In `old_notes`, fields have spaces between them, and a count has a tab before it. A branch's next base moves
+them to its trees. These are the keys and values of each kind there.
+
+`standing`: as now, or with `/` and a commit of `earlier` appended. the op id.
+
+`reverts`: `/revert OP_ID`. the op id.
+
+`detaches`: `/detached LINE`. both fields, the first in 20 digits.
+
+`merged`: `/merged KEY`. one field or all three. A subset has its parent's empty.
+
+`missed`, `taken_back`: `/missed` or `/removal reverted`, a tab and the key. the count.
+
+Nothing reads the keys `/newer LINE`.
 """
 
 from dataclasses import dataclass

@@ -1,4 +1,54 @@
-"""The keys of the ref store, and the record that each holds."""
+"""The keys of the ref store, and the record that each holds.
+
+docs/reference/format.md specifies the keys that a reader needs, and the notation. These are the others, each
+with its value.
+
+`reserved/NAME`: `[op_id, lease, seconds, errand, digest]`. Other processes hold back their changes to this
+branch for that operation. `errand` is absent, empty, or its request, which they may run if it has the hash
+`digest`.
+
+`barred/OP_ID`, a tab, `HASH`: empty. A call under this op id was refused. `HASH` covers its ref and its
+request without the data. A try of that call lands only if it names this key's revision, and deletes the key.
+
+`last/removal`, `last/rival-write`: empty, or a notice as in `reserved/`. Written as a removal lands, or a
+write that met one. Their revisions guard the other kind's landing, and a notice has that kind wait.
+
+`log-waiting`: `[entries, [epoch, revision]]`. A folder's next process to append writes these first, if that
+epoch is still open.
+
+`archive-apart`: empty. New archive segments are indexed apart from then on. It is never deleted.
+
+`root/index/SALT` (16 hex digits): `[objects, name, size_bytes, ending, salt, of_archive]`. A file of a
+cluster's index, which may be dropped at any time. Each object has 512 blocks of 8 KiB, and after each its
+XXH3-64, seeded with `salt` XOR its number. It is unfinished while objects are missing.
+
+`root/rows/FIRST` (12 digits): `[objects, copies]`. Since format 6, compacted rows, which may be dropped at
+any time: copies of small segments of rows among 2^18 entries from `FIRST`. A copy is `[entry, stretch, upto,
+members, checksum]`, and its object is a segment that the log does not list. After its first 32 bytes, a table
+with that XXH3-64 has each member's number (`u64`), rows and bytes a row (`u16`s), and the check of its state
+(`u32`). Their rows follow each other. Their numbers are from 4,096 * `stretch`, and below `upto`.
+
+`bundler/NAME`: a number. Where that bundler reads the log from after a restart.
+
+`untidy`: empty. The backup may hold objects that it does not need.
+
+`found-broken`: empty. A restore in place has refused the backup since its last run.
+
+`checked`: a map. In a backup, for each epoch and each joined file, a sum over names, sizes and times.
+
+`restored`: 16 bytes. A hash of the metadata from which the store was restored.
+
+`derived/PRODUCER`: `[keys, inputs, checks]`. All the keys and attached inputs of that producer's derivations,
+listed before one is stored. Each of up to 32 checks is `[place, keys, stale, count]`: there, those keys were
+stale for just `count` rows. `stale` is a Zstandard frame of their addresses as `i64`, each less the one
+before, or empty.
+
+`enrich/RUN`: plain text. The node that coordinates a run.
+
+`enrich/stopped/RUN`: a list of strings. The classes of error that stopped its workers before any sample had
+the keys, and as `FIRST to LAST` the addresses of each batch after which `fn` worked no more. A run that tries
+every sample deletes it, unless that happens again.
+"""
 
 from collections.abc import Mapping
 from datetime import datetime

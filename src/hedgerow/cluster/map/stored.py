@@ -1,4 +1,39 @@
-"""The map among the refs. Each layout's cells have a key of their own, so that most changes write little."""
+"""The map among the refs. Each layout's cells have a key of their own, so that most changes write little.
+
+Only a cluster has these keys, and backups leave them out. The key `map` is a MessagePack map, with these
+fields.
+
+`origin`, `version`: Drawn with the first map, and one more with each change.
+
+`machines`: Each is `{id, name, host, port, zone, storage, state, succeeds, is_for_journal, is_given_up,
+is_excused, may_have_last_copies}`. The last two are false if absent. A founder's id is its name, and
+another's `NAME+SERIAL`. `state` is `joining`, `active`, `dead`, `retiring` or `retired`. One with
+`is_for_journal` votes for its zone unless it is dead.
+
+`finalized`: The cluster's version: the release whose messages and stored forms the nodes may use, `0.9.0` if
+absent. A node refuses a map with a version or a field that it does not know.
+
+`zones_are_declared`: If not, each machine becomes a zone.
+
+`voters`, `voters_term`, `passed_over`: The ids that vote in the journal, the term of their last change, and
+the ids of machines that were silent when a vote was to pass to them. Of two maps, the later has the greater
+`voters_term`, or else `version`.
+
+`index`, `next_index`: The shares of the index that answer, and those being made. Each is `{slots, holders}`:
+a bit for each of its 32 slots, and machines' ids.
+
+`layouts`, `watermark`: Each layout is `{since, f, k, machines, width, cells}`. Puts use the last, and there
+are others during a move. Objects of epochs below the watermark are all in the last.
+
+`forfeited`: The loss that an operator has accepted: `{names, digest}`. Those are its first 256 objects, and
+the XXH3-128 of all their names, sorted and joined. It is empty if absent.
+
+`cells` is empty there, and `map/SINCE` has it: 4,096 rows of `width` positions in `machines`, in two bytes
+each, little-endian. An object's row is given by the hex digits 9 to 11 of its name.
+
+A node's file `map` is the whole record after its XXH3-64. Its empty file
+`joined.CLUSTER.ID-of-0.needs-0.9-or-later` says whose the folder is, and makes earlier releases refuse it.
+"""
 
 import os
 
