@@ -7,7 +7,7 @@ Models that had written none of the code listed these, under the labels below. A
 | Fixed | The named test shows it. |
 | Allowed | The manual of 0.7.0 said so already, on the named page. |
 | Impossible | No fix can exist, for the linked or stated reason. |
-| Open | It is in [the README](../README.md#known-issues). |
+| Open | It is in [the README](../docs/reference/known-issues.md). |
 | Not seen | It was tried on real nodes, and did not show. |
 | Later | It is speed or a feature. |
 | Not tried | Nobody has tried to repeat it on this code, so it is not settled. |

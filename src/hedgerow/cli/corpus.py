@@ -149,6 +149,17 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
     Memory stays near 1 GiB at most. The rest spills to `TMPDIR`.
 
     `--no-audio` imports the rows alone. Adding their audio later takes `--replace`, and drops their keys.
+
+    Kaldi gives the columns of `text`, `utt2spk`, `utt2lang`, `utt2dur` and `spk2gender`, and `val_wav.scp`
+    goes with `val_text`. LibriSpeech's `*.trans.txt` gives `text`, `normalized_text`, `speaker` and
+    `chapter_id`. fairseq's `.wrd`, `.ltr`, `.phn` and `.km` give `text`, `letters`, `phones` and `units`.
+    NeMo's `text_filepath` fills `text`, `shard_id` numbers its tar, and rows marked `_skipme` are kept. STM
+    skips `ignore_time_segment_in_scoring`. Common Voice's `other.tsv` and `invalidated.tsv` are read only if
+    named.
+
+    In JSON, the clips that a recording lists get its `recording_id` and `recording_duration`. `segment_id`
+    and `sid` are ids unless they repeat or are numbers. A column whose name is taken gains `source_`, as in
+    `source_id`. The key `import/time_columns` records what `--time-columns` named.
     """
 
     def summary(report: Report) -> str:
@@ -241,6 +252,8 @@ def export(
 
     With `--whole-recordings`, NeMo leaves out a sample that is only some channels of its payload. `--words`
     is not needed if only a row's columns were ever corrected, and it has no `custom`: the columns then count.
+
+    Imported again, a key becomes the column `producer.key`, or `source_producer.key` if that is taken.
     """
     snapshot = store.snapshot(ref)
     _run(

@@ -79,6 +79,10 @@ class Snapshot:
         `where` keeps the rows for which a filter, as text or an Arrow expression, is true. `shuffle` is a seed; it
         mixes blocks from all over the commit in a buffer of `buffer_rows`, by default about 256 MB. `shard=(i, n)` then
         gives one of n parts that differ by a row at most, and `start` leaves out that many of its first rows.
+
+        In `where`, the store evaluates these of Arrow's functions: comparisons, logic, `isin`, tests for null
+        and NaN, arithmetic, `abs`, `floor`, `ceil`, casts, the common ones for text and patterns, and `year`
+        to `hour`. Any other is evaluated by each reader, and is refused in a subset.
         """
         schema = self._select(columns)
         names, start = schema.names, whole_number("start", start, 0)

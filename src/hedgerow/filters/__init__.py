@@ -1,8 +1,6 @@
 """Filters: read from text or from an Arrow expression, sent as data, and evaluated by Arrow.
 
-A filter that names up to 131,072 ids reads no other row. Of Arrow's functions, the store has comparisons,
-logic, `isin`, tests for null and NaN, arithmetic, `abs`, `floor`, `ceil`, casts, the common ones for text and
-patterns, and `year` to `hour`. Arrow's `~isin(...)` keeps nulls.
+A filter that names up to 131,072 ids reads no other row. Arrow's `~isin(...)` keeps nulls.
 
 The two zeros are equal. NaN equals only NaN, so it passes `!= 1` and fails both `< 1` and `> 1`. That holds
 between two columns too. DuckDB and Polars put it above every number.
