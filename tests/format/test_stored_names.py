@@ -18,6 +18,12 @@ GOLDEN = [
     (messages.Attach("a", "p", "replace", op_id="o"), "e99252a4d811dddb0d48650e77a78447"),
     (messages.Merge("a", "b", "into", op_id="o"), "04f16d639deae2e2b068dad9b7da34e1"),
 ]
+OF_THE_LINEAGE = {
+    messages.CreateRef: "where_text",
+    messages.ImportRows: "sources",
+    messages.Attach: "function",
+}
+"""These change no cell, so a rerun from another path or module is the same request."""
 ERRORS = {
     "HedgerowError": errors.HedgerowError,
     "InvalidInput": errors.InvalidInput,
@@ -41,7 +47,7 @@ def test_every_operation_has_stored_names_for_all_its_fields():
     for kind, (_, fields) in STORED_NAMES.items():
         how_sent = {"upload", "promises", "sent_after", "former_digests"} if kind is ImportKeyed else set()
         unhashed = {"op_id", "author", "is_failover", "ticket", "message", *how_sent}
-        unhashed |= {"where_text", "sources", "function"}  # Only the lineage has them.
+        unhashed |= {field for owner, field in OF_THE_LINEAGE.items() if issubclass(kind, owner)}
         assert set(fields) == set(kind.__struct_fields__) - unhashed
 
 

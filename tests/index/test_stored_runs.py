@@ -147,6 +147,31 @@ def test_emptied_holders_share_the_slots_and_none_waits_long_for_another(simulat
     simulate(story)
 
 
+@pytest.mark.parametrize("first", ["copies", "dies", "is stuck"])
+def test_emptied_holders_answer_soon_and_catch_up_though_objects_are_slow(simulate, monkeypatch, first):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+        network.shelf.catalog.objects.seconds = 0.3
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(0.001)
+        if first == "is stuck":
+            copier = network.holding(holders[0])._copier
+            copier._lanes.parts = copier._lanes.scattered = asyncio.Semaphore(0)
+            copier._fill = asyncio.Event().wait
+        await asyncio.sleep(2)
+        if first == "dies":
+            network.kill(holders[0])
+        await network.write(network.front(), list(range(100)))
+        assert network.slowest < (17 if first == "is stuck" else 3)
+        await asyncio.sleep(60)
+        assert {network.holding(it).position for it in holders[1:]} == {len(network.log)}
+        assert network.fetches < 2 * TABLE_WRITES
+
+    simulate(story)
+
+
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_an_emptied_holder_leaves_all_to_whole_ones_until_it_has_its_copy(simulate, monkeypatch, is_planted):
     """With the planted fault, one slot is nobody's."""

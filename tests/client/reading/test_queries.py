@@ -164,14 +164,19 @@ def test_a_snapshot_has_a_length_and_a_display(store, n, moved):
     empty = store.snapshot(n.main)
     assert empty and len(empty) == 0 and "0 rows" in empty._repr_html_()
     far = pa.array([2**60], pa.timestamp("s"))
+    payload = bytes((1 << 20) + 1)  # The least that gets no player, and so is not read.
     branch.import_rows(
-        {"id": ["<script>\u202e" + "x" * 900], "payload": [bytes(2 << 20)], "<b>": [{"<i>": 1}], "t": far}
+        {"id": ["<script>\u202e" + "x" * 900], "payload": [payload], "<b>": [{"<i>": 1}], "t": far}
     )
     snapshot = store.snapshot(n.main)
     shown = snapshot._repr_html_()
     assert len(snapshot) == 1 and "&lt;script&gt;" in shown and "&lt;b&gt;" in shown
     assert not any(text in shown for text in ("<script>", "<b>", "<i>", "\u202e", "x" * 100))
     assert sum(moved) < 9999
+    branch.import_rows({"id": ["<script>\u202e" + "y" * 900], "payload": [bytes(9999)], "<b>": [{"<i>": 1}]})
+    shown = store.snapshot(n.main)._repr_html_()
+    assert shown.count("&lt;script&gt;") >= 2
+    assert not any(text in shown for text in ("<script>", "<b>", "<i>", "\u202e", "y" * 100))
 
 
 def test_the_commands(pin, address, n):
