@@ -16,10 +16,11 @@ from corpora import jsonl, tar, wav, write
 from linked import CLIPS, FILES, Linked, clips
 
 import hedgerow
-from hedgerow import Conflict, InvalidInput, SourceChanged
+from hedgerow import Conflict, InvalidInput, SourceChanged, Unauthorized
 from hedgerow.backup import linked as counting
 from hedgerow.client.admin import links
 from hedgerow.corpus import export_snapshot, import_corpus
+from hedgerow.engine.branching import restricting
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
 from hedgerow.service.links import Absorb
@@ -483,3 +484,20 @@ def test_a_review_names_linked_clips_as_stored_ones_and_absorbs_none(alone, n):
     assert list(alone.store.review(n.stored, n.main).changes()) == []
     with pytest.raises(SourceChanged):
         alone.at().get(["large"], ["payload"])
+
+
+def test_a_restricted_ref_takes_the_links_of_its_own_audio_once_they_are_absorbed(alone, n, monkeypatch):
+    monkeypatch.setattr(restricting, "FRESH_SECONDS", -restricting._MARGIN_SECONDS)
+    alone.run("restrict", n.own)
+    alone.load()
+    alone.load("own", link=False)
+    with pytest.raises(Unauthorized, match="link absorb"):
+        alone.store.merge(n.main, n.own)
+    alone.folder.rename(aside := alone.folder.with_name("aside"))
+    with pytest.raises(SourceChanged):
+        clips(alone.at().scan())  # The restricted bytes have not come to stand for the links.
+    aside.rename(alone.folder)
+    alone.run("link", "absorb", n.main)
+    alone.lose_source()
+    assert alone.store.merge(n.main, n.own).added == 0
+    assert clips(alone.at("own").scan()) == CLIPS

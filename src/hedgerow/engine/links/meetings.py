@@ -27,6 +27,7 @@ from hedgerow.format.payloads import APART, KEY_BYTES
 from hedgerow.format.segment import TARGET_BYTES, addresses_of, part_bounds
 from hedgerow.format.states import SEEN
 from hedgerow.storage.objects import Lost
+from hedgerow.storage.securing import secure
 
 _COLUMNS = {"payload": pa.binary(), APART: pa.binary()}
 
@@ -159,12 +160,16 @@ async def _absorb(attempt: Attempt, linked: pa.Array, table: pa.Table | None, ro
     except Lost:  # Of audio that the store has lost, a link is the better copy.
         halves = np.array_split(np.arange(len(rows)), 2) if len(rows) > 1 else []
         return {link for at in halves for link in await _absorb(attempt, linked.take(at), table, rows[at])}
-    if attempt.restriction:  # What is absorbed belongs to the whole store.
+    done = linked.take(same).to_pylist()
+    if not attempt.restriction:  # What is absorbed belongs to the whole store.
+        await absorb(engine, attempt.intent.permit.token, done, data)
+    elif not (kept := await absorbed.find(engine, done)).all() or any(
+        await absorbed.are_lost(engine, kept, secure)
+    ):
         raise Unauthorized(
             f"refs under {attempt.restriction!r} take no links, and this meets one to audio that is stored: "
             "first run `hedgerow link absorb` on the ref that has the link"
         )
-    await absorb(engine, attempt.intent.permit.token, done := linked.take(same).to_pylist(), data)
     return set(done)
 
 
