@@ -90,3 +90,53 @@ Stores and copies that 0.8.0 wrote leaked nothing, nor did exports that were imp
 
 - Under a stamp over 30 days ahead, recorded clocks still answer `at`, where the rule alone would refuse. No such answer changed.
 - `--as-stored` for doubtful cuts also lets a later copy leave an undo behind. The command prints that, but a program must read the pin's message.
+
+## The checks that changed with sharing, upgrades and the last speed work
+
+This is a model's review, by one that wrote none of the changes. It read every changed line of an existing test or checker since `cfa36bd5`.
+No file was deleted, no seed changed, and no skip or expected failure was added to an old test. Paths are under `tests/`, but for the first five.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `.ci/run` | It installs Chromium, Ray and `promtool`. | Stricter: their tests are not skipped. |
+| `faults/README.md` | It describes the upgrade. | No check. |
+| `faults/clusters.py` | A node may start with another environment. | As strict: the default is the old one. |
+| `faults/provenance.py` | A name moved. | As strict. |
+| `faults/trial.py` | The upgrade's four new kinds of fault may make gaps of 1 s. | As strict: the old kinds keep their limits. |
+| `README.md` | One line. | No check. |
+| `backup/test_wholeness.py` | A new pack that is parsed in memory counts as read. | Changed with the design, which no longer reads it back. The sets are still exact, and `--verify` must still read every file. |
+| `behaviour/test_one_time_for_a_commit.py` | The small limit also goes to the module that split off. | As strict. |
+| `bench/test_bench_figures.py` | Each node's reading has its own time. | Stricter: the figures stay, and a node that is left out must be named. |
+| `client/admin/test_copy_costs.py` | The spy moved. | As strict: it must still see a diff. |
+| `client/reading/test_queries.py` | The display's clip grew from 10 KB to 2 MiB, since one of up to 1 MiB now gets a player. | **Looser, as the feature is:** a display reads small clips. It was looser than that needs. The clip is now 1 MiB and a byte, and the old one is back in the check of escaping. |
+| `cluster/front/test_access_table.py` | The new requests. | Stricter: no old row changed. |
+| `cluster/front/test_metrics_reports.py`, `cluster/node/test_status.py` | Counts are by token too. | Stricter: the numbers stay, and the label must be right. |
+| `cluster/front/test_tls.py`, `index/test_unions.py`, `simulation/plan_world.py` | A name or a signature moved. | As strict. |
+| `cluster/journal/test_vigil.py` | The stand-in for the list of tokens. | As strict. |
+| `cluster/node/test_index_status.py` | The rig answers a new call, with 0 for the old cases. | Stricter by one case. |
+| `docs/before/queries.md` | More columns for the manual's examples. | As strict. |
+| `engine/reading/test_shared_filters.py` | It finds the question's folder by name, since a column's statistics now lie beside it. | As strict: there must be one question, the same parts are mended, and three folders stay. |
+| `format/spec_reader.py` | It reads shelves and counting pages. | Stricter: it checks their sums and padding. |
+| `format/test_scattered.py` | Entries come in stretches. | Stricter: the same oracle, and more cases. |
+| `format/test_stored_names.py` | `where_text`, `sources` and `function` are not hashed. | The exemption is right. They change no cell, the filter itself is hashed, and a rerun from another path must replay. But it **was looser,** since it held for those names in any operation. Each is now exempt only in its own. |
+| `fuzz/test_fuzzed_filters.py` | It asks the filters for a function's arity, since `bucket` is not Arrow's. | As strict. A new function shifts what a seed draws. |
+| `fuzz/test_fuzzed_requests.py`, `fuzz/test_wrong_arguments.py` | The new calls. | Stricter. |
+| `index/index_world.py`, `index/test_new_machines.py` | The rigs answer the call that holds up repair, and give a copier its slots. | As strict. |
+| `index/test_stored_runs.py` | Emptied holders share the slots, where they took turns. Their test has 30 times the ids, and 10 s in place of 17. | **Was looser:** it lost the slow objects, the stuck download, and the check that holders catch up. All are restored with the old workload and limits, and pass: 0.6 and 1.1 s against 3, and 8.4 s against 17. Only the order of turns has gone. |
+| `live_tests.txt` | Five new entries. | As strict: none is an old test. |
+| `model/test_subsets_against_model.py` | Small shapes lower the limit for a small subset. | As strict: without that they would miss the old route. |
+| `model/test_undoing_against_model.py` | **The oracle changed:** a branch that is made again is another line. Small limits reach two more modules. | As strict. That is the format's rule, in 0.8.0 too, whose engine also disagreed with the old oracle. It still allows one answer. |
+| `simulation/test_collections_level_off.py` | The spy moved down to the read of packs. | As strict: it sees all that it saw, and the counts stay. |
+| `simulation/test_tally.py` | Names moved, and a new test. | Stricter. The planted faults are the same. |
+| `simulation/test_undoing_races.py` | A second planted fault. | Stricter. |
+| `simulation/world.py` | Small sizes for shelves, compaction and spilled names. | Stricter: small histories reach those. No old size changed, but a seed's history may. |
+| `bench/test_bench_lean.py`, `cluster/front/test_deputy.py`, `cluster/front/test_gathering.py`, `cluster/front/test_read_plans.py`, `cluster/journal/test_filled_disk.py`, `compatibility/test_old_clients.py`, `corpus/test_links.py`, `engine/reading/test_bundles.py`, `enrich/test_enrich.py`, `format/test_light_pages.py`, `format/test_stored_fixture.py` | Only new tests, and their imports. | Stricter. |
+| `index/test_archive_share.py`, `index/test_holders.py`, `index/test_moving_shares.py`, `simulation/test_flaky_log.py`, `simulation/test_haste.py`, `simulation/test_reads_from_holders.py`, `simulation/test_refills.py`, `simulation/test_rounds_of_puts.py` | Only new tests, and their imports. | Stricter. |
+
+That reader also did each task of sharing a store from the manual alone, on a folder and on three nodes, and Ray's on a folder and one node.
+With a token that lacked the right, it then asked for a restricted corpus by name, commit id, short id, op id, pickle, page, another token's read plan and forged pieces of an open commit, and by most of those again after a restore. Nothing leaked.
+
+| find | remedy |
+| --- | --- |
+| A restricted ref that had a clip stored could never merge a ref that linked to it. The refusal advised `link absorb`, and came again after that. | A link that is safely absorbed passes. |
+| A restricted branch that starts from an open one hides none of that one's commits, even once it is deleted, since all tokens see its head. `--reads ldc` also opens a later `ldc2/`. | The manual says so. |
