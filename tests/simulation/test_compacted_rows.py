@@ -15,7 +15,7 @@ from world import simulate
 from hedgerow.collect import check, compaction, logparts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
-from hedgerow.format import compacted
+from hedgerow.format import compacted, records
 from hedgerow.service import messages
 
 SECRET = b"only on the branch junk"
@@ -82,10 +82,14 @@ def test_the_last_stretch_is_compacted_again_as_it_grows():
     async def story(world):
         history = History(world, [process := await world.start()])
         await history.branch("main")
+        orphans = []
         for number in range(30):
             await history.add("main", {f"r{number}": number})
             await settle(process)
             await compaction.compact(process.engine)
+            if world.refs.under(records.RETIRED):
+                orphans.append((await check.check(process.engine)).orphaned)
+        assert len(orphans) > 3 and not any(orphans)
         await history.verify()
         assert (
             0 < len(await compaction.objects(process.engine)) <= len(world.refs.under(compacted.PREFIX)) * 2

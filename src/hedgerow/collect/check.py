@@ -109,6 +109,8 @@ class _Check:
         self._segments: defaultdict[int, dict[int, Segment]] = defaultdict(dict)
         """By epoch, those that have yet to be verified."""
         self._upkeep, self._counts = Names(), Names()
+        self._retired = Names()
+        """The next rounds delete these, so they are no orphans."""
         self._swept = 0
         self._earlier = Progress()
         """What an interrupted check has done."""
@@ -249,6 +251,7 @@ class _Check:
         if epoch < self._closed:
             earlier = names_from(epoch, self._orphans.pop(epoch, b""))
             orphans = earlier.union(filterfalse(is_spared, listed)) - held - self._counts.of(epoch)
+            orphans -= self._retired.of(epoch)
             self._report.orphaned += len(orphans) - len(earlier)
             if orphans:
                 self._orphans[epoch] = b"".join(map(hash_of, orphans))
@@ -463,6 +466,9 @@ class _Check:
         self._upkeep = found
         async for name in mark.upkeep(self._engine, self._swept):
             found.add(name)
+        self._retired.update(
+            await keys.suffixes(self._engine.refs, records.RETIRED)
+        )  # Last, since objects move here.
 
     async def _judge_held(self, epoch: int, verified: _Verified) -> None:
         """The packs that ride in the refs were hashed when they were read."""
