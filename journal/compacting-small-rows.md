@@ -17,3 +17,8 @@ A copy has segments of one stretch of 4,096 entries, with the same stored types.
 
 **Costs.** Such rows are stored twice, though the copy is coded. The metadata has about 180 bytes for each copy, of up to 65,536 rows. Backups leave them out.
 Only a read that meets 16 segments of one stretch uses them, so a scattered `get` from a long log gains nothing.
+
+**Measured** on three local nodes, with 602,560 rows from 60,000 writes, in single runs on eight cores. A cold scan of ids took 0.19 s, or 3.1 million rows a second.
+A warm scan of all five columns took 0.116 s, against 0.024 after one large import. **That is 4.8 times, where the aim was 3.** The listing of pieces binds it: 30 calls in series, of 2,048 segments each.
+
+Just after a `gc` that had freed rows all over that log, the same scan took 5.1 s on a restarted cluster. The copies had been dropped, and take their time to return.

@@ -32,8 +32,30 @@ A backup writes one folder, so its client binds it. It no longer reads each pack
 
 **Large objects.** With 5 GB of clips and rows on one disk, `check` read 1,289 and 1,474 MB/s, where 12 threads of plain reads made 1,543 and 1,657.
 
+## Together
+
+The same store on eight cores, just after a start, in turn with 0.8.0. There was time for only two runs each.
+
+| seconds | 0.8.0 | now |
+| --- | --- | --- |
+| `check` | 24.2, 23.5 | 4.6, 3.1 |
+| A first `gc` | 9.0, 10.2 | 3.2, 2.9 |
+| A first backup | 25.0, 23.6 | 6.5, 5.7 |
+
+So `check` is five to eight times as fast, and **the aim of ten is missed** there. On 16 shared cores it was seven to ten.
+
+Three nodes of one core, in single runs:
+
+| seconds | 12,000 merges | 120,000 |
+| --- | --- | --- |
+| `check`; a first `gc` | 0.89; 0.73 | 5.3; 6.1 |
+| The next `gc` | 0.21 | 0.36 |
+| `get` of 1,000; `diff` over 1,000 merges; `status` | 0.37; 0.20; 0.43 | 0.42; 0.23; 0.44 |
+| `history`, three samples | 0.41, 0.025, 0.035 | 0.082, 0.055, 0.141 |
+
 ## What is left
 
+- Each `gc` still reads every ref twice, so it grows with the branches. `status` now leaps over each prefix.
 - The leading front still handles every name, and reads the whole log once to find the archive.
 - During a move, copies are verified by name, as before. So are packs whose segments have parts, or are of another epoch.
 - A delegate reads from any holder. Sending each pack to a front on one of its holders would save the network on large clusters.

@@ -15,6 +15,9 @@ If the collector's machine dies, another still takes over only after about 100 s
 It took 66 µs a cycle in that run. Transactions are a third: decoding 7%, guards and changes 14%, and applying 7%. The collector's scans are 4%, and sending 14%.
 On 13 machines the profile was flat too, and mostly of messages, whose number follows the beat. Deciding in C would save about a fifth at the top rate, and less below. It was not built.
 
+In a later run there, the leader's process took about 0.63 of a core at both 1,286 and 1,563 cycles a second. So its cost follows the beat, but 3,000 has not been tried.
+Its loop was queued for a core 27% of the time. In a model of it beside four busy processes on two cores, a scheduler slice of 0.5 ms took that from 13% to 7 to 10, and with nice -19 to 1 to 5. That is a few ms of a trip, and was left.
+
 ## Memory
 
 In a soak at 14 cycles a second, one keeper grew from 108 MB to 325 in 26 minutes. Bundling and compaction use a reader for each step, which was in a cycle with its memos. A busy worker searches for cycles only after 256 MB of growth.
@@ -40,3 +43,5 @@ The next round waits only for the ledgers and the op records' move, so a slow ho
 Steps 4 and 6 keep it within memory. They delete a key only once all epochs from before its move have closed,
 so no operation misses it.
 An archived key leaves only in a round that has read it back from its segment. So an interrupted round can only archive a key twice.
+
+With that, the keeper had 194 MB after 24 minutes, against 322. `blobs`, `home`, the journal and all descriptors were level by then. The keeper, fronts and the index still gained 1 to 3 MB a minute, within their caches' limits. No run of two hours was made.
