@@ -74,7 +74,18 @@ A loop used to give native work 0.3 of its time, whatever else it had to do. Now
 ## In a cluster
 
 On 13 machines with 800 million rows the index took 6.8 ms at 1,286 cycles a second, and 7.3 at 1,563. Its busiest loop computed for 51% of the time, which is the limit above, and was queued for 24%.
-Those were other machines than gave 10 and 11, and `blobs` fell as far, so not all of that is this work's. The largest holder had 6.2 GB mapped.
+Those were other machines than gave 10 and 11, and `blobs` fell as far, so not all of that is this work's. The largest holder had 6.2 GB resident, with its files.
+
+**On one machine no gain was shown.** `hedgerow bench --lean --nodes 13 --cores 2`, for 12 s, gave these ms for the index. The machine matters more than the version.
+
+| | before | after |
+| --- | --- | --- |
+| Eight cores of a busy machine, 500 workers, in turn | 5.5, 4.3 | 5.0, 4.5 |
+| Sixteen quiet cores, 400 workers, about 1,050 cycles a second | not run | 2.7, 2.9, 2.8 |
+| Thirty-two cores whose host took up to half, 900 workers | not run | 9.3, 5.6, 10.0 |
+
+**Half the beat** is in `experiments/shorter_beat.patch`. Those 13 machines were bound by waiting, and by arithmetic it spares a cycle 35 to 120 ms there, for up to twice the index's messages. It was not tried there.
+On the sixteen cores it made 1,065, 1,060 and 1,035 cycles a second for 1,100, 1,010 and 1,029, with the same p99. On the eight, the cycle's p99 was 2.5 and 2.3 s for 2.6 and 2.9.
 
 ## What failed, and what was not built
 
