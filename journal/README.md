@@ -3,6 +3,8 @@
 Each entry gives a problem, the options that were tried with their figures, and the choice. Entries are history: they keep the names, paths and figures of their
 day. [The manual](../README.md#documentation) describes today's product. Start with [the way from the baseline](from-the-baseline.md), and then [the layout](layout.md).
 
+A section that is headed "as of 0.9.0" has the finer steps and corner cases of that release, which the manual leaves out.
+
 **Stands** means that the code still works this way. **In part** and **replaced** say what took its place. A **record** holds measurements and decides nothing.
 
 [`bugs/`](bugs) has an account of each bug that testing found in 0.5.0 or since, fixed or open. The testers were models.

@@ -36,23 +36,21 @@ In 8,281 commits and 55,000 reads, none was torn, went back, or showed a value t
 ## What users see, as of 0.9.0
 
 Any number of processes may have a folder open, and may read or copy its files, also by hard links. A program follows a folder that is moved or replaced between its calls.
-A full folder can still be read, exported and backed up.
 A writer that is paused in the middle of a commit holds up its host's other writers, and questions about a time after a branch's head. They raise `Unavailable` with its process id.
 So does a call whose disk hangs. Its `timeout` counts from when the work last moved, and is at least 1 s; with 0 it waits 10 s. `gc` and `check` wait at least 75 s.
 
-If it names the `-wal`, deleting `refs.sqlite-shm` gives up the damaged commit and all later ones, as with older metadata.
+If an error names a damaged `-wal`, deleting `refs.sqlite-shm` gives up the damaged commit and all later ones, as with older metadata.
 
 For a team, make the store with umask 002 in a folder of the team's group with the setgid bit, or later run `chgrp -R` and `chmod -R g+w` on it. Objects and locks then get the rights of the folders around them, whatever each user's umask.
 The folder's owner must be in that group, unless the file system has POSIX access control lists.
 Users other than the owner of both `refs.sqlite` and `objects/` keep their own index and enrichment leases, under `hedgerow-UID` in `TMPDIR`.
 
-- **The metadata is in `refs.turns/`,** from the first write on such a file system, or the first after a copy by hard links. `refs.sqlite` then only says so. Copy that folder only whole.
+- **The metadata is in `refs.turns/`,** from the first write on a shared file system, or the first after a copy by hard links. `refs.sqlite` then only says so. Copy that folder only whole.
 - **Each host keeps its own index,** under `hedgerow-UID` in `TMPDIR`. It can be deleted.
 
 ## The protocol, as of 0.9.0
 
-SQLite's POSIX locks all go when the process closes any descriptor of the file, as a program does that copies, hashes or imports its own folder.
-So `sqlite_files.py` relies on none of them. Its own locks belong to a descriptor (`F_OFD_SETLK`), and exclude SQLite's too.
+`sqlite_files.py` relies on none of SQLite's locks. Its own locks belong to a descriptor (`F_OFD_SETLK`), and exclude SQLite's too.
 
 | lock | held | without it |
 | --- | --- | --- |
@@ -66,27 +64,33 @@ The WAL and its index get their rights before their names, so no kill leaves one
 
 Each call, and each write again before it is acknowledged, opens the folder afresh if the three files' paths now name other inodes.
 
-## What has committed
+### What has committed
 
-A transaction has committed once the WAL's index, `-shm`, counts it. A writer killed in its sync leaves a whole but uncounted transaction, which the next overwrites.
+A writer that is killed in its sync leaves a whole transaction that the WAL's index does not count, and the next overwrites it.
 
 A reader on another host, or with no right to write, reads a copy (`sqlite_copy.py`), and takes only as much of the WAL as the index counts.
 So a writer syncs the index before it acknowledges or checkpoints. With no valid index, or if only releases before 0.6.0 have written, the reader takes the whole WAL, as a recovery would.
 
 On a local disk, a read may show a transaction whose writer has yet to sync the index. If the power then fails, readers of a copy lack that transaction until a writer opens the folder on that host.
 
+### Cached pages
+
 A shared file system may keep a file's pages after another host has changed it. Linux drops them on request, but not those that are mapped, in a socket or being fetched.
 So a reader of a copy reads with `O_DIRECT` (`cached_pages.py`). If a file is listed but not found, it has the name looked up again, by a call to `link` that always fails.
 SQLite needs neither, since no other host ever writes the files that it opens.
 
-## Failed syncs
+### Failed syncs
 
 After a failed sync, Linux keeps the pages and marks them clean. So the first process to open the folder writes any WAL that it finds again, before SQLite recovers from it.
 A checkpoint waits for an instant with no readers, since SQLite does not sync a partial one. One that follows a failure writes the main file again.
 
+### Earlier releases
+
 The first write sets `user_version`, and adds a trigger that fails every commit of a release before 0.6.0, whose collector commits before it deletes.
 The write that raises the format to 6 gives every row its checksum, and makes the second index. The new columns fail the commits of all later releases up to 0.8.0. A reader's seal raises no format.
 If the refs move to a generation instead, the file that they leave gets the trigger first. No trigger reaches another host, so they do not move while a file without it is locked.
+
+### Timeouts
 
 The caller's thread watches the engine's (`folder/watch.py`). That gives up once a wait for objects or refs (`stalls.py`) has lasted for the timeout, or the engine's thread, or one that works on the index or the leases, has not run for as long.
 The try is then cancelled, though a commit that it has begun may land.

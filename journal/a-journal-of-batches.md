@@ -81,8 +81,7 @@ all 15 cases failed before. Other errors still end the process, since after a fa
 
 ## Answers, recovery and files, as of 0.9.0
 
-Each **member** holds the whole map in memory and the journal on disk. One is the **leader** for a numbered **term**.
-It decides each transaction at once, and sends its decisions to the others in **batches**. Each batch's hash covers the one before.
+Each batch's hash covers the one before.
 A **voter** is a member that counts towards a majority. The quickest majority, and one more, get each batch at once. The rest get them every 0.1 s.
 
 | answer | is given once |
@@ -97,10 +96,7 @@ Its answers say when the next batch leaves, so each front sends one **round** of
 
 Nothing may hold a member's loop for 0.17 s, so scans, checkpoints and snapshots read the map a page at a time. `journal` and `home` run at a higher priority than the node's other roles.
 
-- **If only its process restarted,** it stays one, provided that its files have every promise and acknowledgement that it sent. Each is first noted in a **witness**, in its supervisor's memory.
-- **If there is a leader,** the member copies what it lacks, or a snapshot if it is far behind. It votes once it has synced the opening batch of a new term.
-- **If voters are a minority,** as after most have restarted, there is a **cold start**. All members that are not away must be present, and a majority must have intact files. The best journal leads.
-- **If its files are damaged,** or another store's, it sets them aside. A lone member waits for an operator instead.
+- **If only a member's process restarted,** it stays a voter, provided that its files have every promise and acknowledgement that it sent. Each is first noted in a **witness**, in its supervisor's memory.
 - **If its files vanish while it runs,** even in the middle of a checkpoint, it writes them again from memory. If a write fails in any other way, it restarts.
 
 Before it acknowledges a batch, a member also syncs its position to `high-water`, beside `journal/`. If most have been further than the journal that they elect, the cluster reports older metadata.

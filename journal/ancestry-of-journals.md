@@ -54,8 +54,6 @@ At first only 12 of 30 such storms had a stale start, since late messages warned
 
 ## The rules, as of 0.9.0
 
-Past voters that all have old disks could start a second history, whose terms soon pass the first's. So a journal remembers its **lineage**, which is every change of voters, and who led each of its last 4,096 terms.
-
 A journal that lacks a committed change gets no vote and stops leading, and no node or client that knows of the change takes its answers. A member that starts listens for 1 s. It learns of a change from any member, from the map, which later nodes send it, from an added machine in its cluster file, or from `secrets/voters-term`, a JSON array of the map's `origin` and `voters_term`.
 Founders that have none of these cannot know.
 
@@ -66,5 +64,3 @@ Founders that have none of these cannot know.
 | otherwise, or if both have changed their voters | Keeps its files, and waits for an operator. |
 
 Each change records who had followed its leader. A member that finds itself there knows that its disk went back, and tells the others.
-
-A member that is over 4,096 terms behind sets its files aside too.

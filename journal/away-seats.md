@@ -52,10 +52,3 @@ Our first storms had a cold start without a member in one run of ten, since thei
 A death costs two more elections, in which the leader keeps its reign and writes wait for about two syncs each. A sitting leader now hears everyone, or waits a tick, before it asks for votes, so that one slow disk does not decide.
 
 If both survivors get old disks from one absence, they start from those, where they used to wait for the third. That is a majority of bad disks, which was never covered.
-
-## The rule, as of 0.9.0
-
-An election makes a seat **vacant** once its machine says that the node has ended, or the process is not back after 3 s, or else after 30 s of silence. Once that is committed, a second marks it **away**.
-A cold start skips such a member only if the candidate has that mark, and no other intact journal has a later seat for it. So with a minority dead, the rest can restart.
-
-A member that is away counts in no majority until the others have seated it again. Hence the 30 s for one that is only paused or cut off.

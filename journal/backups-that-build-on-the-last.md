@@ -32,11 +32,8 @@ The younger store is probably slower because its op records had yet to leave the
 
 ## Beside the collector, as of 0.9.0
 
-A backup reads the metadata at one instant, copies the objects that it names, and saves it last, in one transaction.
 It also follows the packs from the refs, so a lost op record loses no commit, and it replaces an earlier backup only if the store has all of that one's op records.
 A later run looks only at the difference. It deletes newly gone packs, and newly erased segments if those packs or a sweep explain them. Any other difference has it follow everything again.
 If a full collection is deciding, the backup spares the condemned packs that others reach, and records the rest as gone.
-If the collector takes a needed object first, the backup starts another pass from a new instant, under a **hold**: no object of that instant's epoch or an earlier one is deleted.
 The collector does all else meanwhile, so the metadata does not grow. A hold lapses like a lease, and a full collection then frees what it kept. A backup that cannot keep a hold fails after 20 passes.
-A restore closes every epoch first, so nothing else can be written until its last transaction opens one.
 It also starts a new **incarnation** of the store, as a new history does, and a process can change only the one that it opened.

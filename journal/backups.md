@@ -74,17 +74,8 @@ Marking from the heads, which was dropped above for its round trips, is now the 
 
 ## What a run and a restore do, as of 0.9.0
 
-- If a run stops, run it again. Meanwhile the folder opens as the last whole backup, or raises `WrongStore` if there is none.
-- Each run verifies new objects, and files whose size or time has changed. It replaces what is missing or damaged, or fails.
-
 - Objects of up to 2 MiB are joined into files of about 64 MiB.
 
 - If the collector overtakes a run, the store keeps what it is copying until it ends. In a folder that takes the right to write.
 
-A run refuses with `WrongStore` if the folder backs up another store, or has the record of an op id that this store
-has lost, even after `accept-refs`. Keep that folder: it may have the only copy.
-Going back in time without losing an operation is no cause.
-
-If the restore stops, run it again. Until it ends, other requests raise `WrongStore`, and a write that began earlier starts again afterwards.
-Repeated on an unchanged store, it sends what is missing or damaged.
-Afterwards, make the tokens again. The first look-ups wait while the index is rebuilt.
+A restore that is repeated on an unchanged store sends what is missing or damaged.

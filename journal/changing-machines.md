@@ -58,13 +58,7 @@ A retiring machine that has been silent for 20 s now counts as empty.
 | --- | --- | --- | --- |
 | `keep_zones` | top | on, if you chose the zones | Whether the zones are declared. Otherwise each machine becomes one. `zones` up to 5 is a choice, and so is a member without storage. Five zones or the most that fit, dealt in turn, are none. |
 
-Each prints its progress, and returns once the data has moved, or with `--no-wait` once the change is recorded. An interrupted change goes on: rerun the command to wait, or watch `status`.
-
-- New machines get nothing until all of them run, and have room. If one will not come, retire it.
-- With declared zones, give `add` a `--zone`. If `--zones` dealt them, it picks the smallest.
-- If a node dies while it retires, run `retire` again, and the move goes on without it.
-- A retired node exits, and its folder is refused from then on. Disable its service. With an empty folder it can be added again.
-- A machine that has only lost its disk needs no command: start it empty.
+- If `--zones` dealt the zones, `add` picks the smallest.
 - On one machine, `replace` keeps the old files in `NAME.replaced-TIME`, on their disk. Delete it afterwards.
 - A client whose URL names several nodes learns the new ones. A new client needs one node of its URL to be alive.
 
@@ -75,7 +69,3 @@ Each prints its progress, and returns once the data has moved, or with `--no-wai
 | "too few running machines would be left" | Start or retire the silent ones first. |
 | "no room for the data" | Under a tenth of a disk would be free. Add machines first, or start or replace those that it names. |
 | "is running" | `replace` is for dead nodes. Add a machine, and retire this one. |
-
-After `dead_after_minutes` of silence, the others rebuild a machine's share, if that leaves a tenth of each disk free. Otherwise the leader's log says why it must be replaced. If it returns, it takes its share back.
-
-That restores the data's protection, but not the quorum's: the machine counts as a voter until you replace or retire it, unless its zone has another.

@@ -62,7 +62,5 @@ A cluster of 0.6.0 was opened, grown from 3 to 5 and shrunk again in the same wa
 
 ## The steps, as of 0.9.0
 
-The cluster's map says which machines should vote. The leader copies the journal to each new one, a **learner**, and then adds or removes one voter a term, in the term's opening batch. It notes the voters in force in the map.
-
-A voter that is down goes before its successor comes, and a running one after. A step waits unless a majority of the next voters are up to date. A leader that is to go first hands over.
+The leader notes the voters in force in the map. A voter that is down goes before its successor comes, and a running one after. A step waits unless a majority of the next voters are up to date. A leader that is to go first hands over.
 While a zone's vote passes to another of its machines, the zone has two, and a majority of zones that leaves it out is a quorum too. A machine that is silent for 10 s is passed over.

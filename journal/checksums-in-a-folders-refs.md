@@ -36,7 +36,7 @@ The check at opening took 0.9 ms for 1,000 rows, and 128 ms for 100,000. With ev
 
 ## The checks, as of 0.9.0
 
-SQLite has no checksums in its main file, and silently ends a WAL at a damaged frame. Either could hide a pin from the collector. So each of these raises "refs.sqlite is damaged":
+Each raises "refs.sqlite is damaged".
 
 | check | when | what only it finds |
 | --- | --- | --- |

@@ -72,8 +72,6 @@ So a front now logs a request that has run for 20 s, with the chain of what it a
 
 ## The gates, as of 0.9.0
 
-Each request declares a **class**, such as `write`, `upload`, `lookup` or `scan` (`api/costs.py`). A front has a **gate** for each, with so many seats and bytes.
-Requests wait there unread, and the token that holds the least goes next.
 A gate has a quarter more as spare room, of which a token may take no more than it leaves. So a crowd that is stuck inside keeps no other token out.
 A token that holds nothing may also bring one upload past a full gate, but one of over 256 MiB only while the machine has memory to spare.
 A request that reads far more than it sent, like a look-up of long recordings or a merge of reruns, waits for that room at a second gate (`front/appetite.py`).

@@ -75,8 +75,6 @@ Work that goes back reads the receiver's log as far as the oldest shared pin.
 
 ## What a copy carries, case by case, as of 0.9.0
 
-A copy builds on the earlier pins that both stores have and that this pin grew from, subsets included, whichever store made them. It sends only the difference.
-So merging it brings the corrections and removals since those pins. Start all work from a copied pin.
 A row that `remove` took arrives as withdrawn. One that only a revert took does not, and can be imported again.
 
 What was reverted or detached arrives so, even if it was hidden or written anew since. Lengths arrive with their rows.
@@ -91,15 +89,5 @@ What was undone stays undone: a copy carries each undo of what the receiver has,
 | Removals from before the first copy | An older pin shows what it shows, withdrawn rows too, until a later pin is merged. Send older pins first, or a merge may conflict. |
 | Work that grew from no copied pin | A branch from before the first copy sends its samples as new. Their corrections conflict, and their detaches are refused. Merge a copied pin into it first. |
 | New values of removed rows and of earlier payloads | A row that you restore has the keys that it last had in that store, less those that the sender undid. The next pin that shows the row brings the sender's. |
-| What a value was computed from | Copied values never become stale. |
-| A doubtful cut, even if only its columns were corrected | Make its columns and `supervisions` agree, and clear its `alignment` and `custom`. Or send an export. | The receiver can read the replaced words. It counts the words of every row that this copy wrote as changed. |
 
-A later copy finds this out only after its writes, and then deletes its branches.
-
-No option overrules one more cause: a pin that both stores have has withdrawn a sample, and only the revert of a merge ended that here.
-Before you pin, revert that revert, or `remove` the sample, and import it with `restore=True` if it should stay.
-A revert passes if every such pin has the merge, and the revert grew from them all.
-
-If the store in between lacks an earlier pin, and so may have lost corrections or removals, `copy` names that pin, and refuses a receiver that has it.
-Copy directly, or by way of a new store that gets that pin first.
-It also refuses to skip an earlier pin that a detach or revert needs, to reach a pin that came by another way. Pass that one on first.
+A later copy finds an undo that would stay behind only after its writes, and then deletes its branches.

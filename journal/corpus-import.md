@@ -84,7 +84,6 @@ Variants of a table of segments found a fault that we had not known of: `NaN` in
 
 ## What is reported, as of 0.9.0
 
-An import of a folder names each file that it did not use, and counts unused audio, transcripts and tables of samples as left out. It stops if rows would lack audio or transcripts that seem to be there.
 Name only the manifests, or `--skip` a pattern: a name, or a path from the current folder or any in the corpus.
 
 A tar that is damaged, joined by `cat` or padded by `tar -b` is reported, and read up to there. A header in another order stops the import.
@@ -92,5 +91,3 @@ Rows with NUL bytes, open quotes and repeated headers are reported. So is a Git 
 Audio is reported if it ends before its header's exact length, or inside a page or frame of Ogg, AAC or AMR, or is a whole FLAC or Ogg clip that fails a checksum. So is a part that a block of zeros would shift. An MP3 with no Xing header, or a file from a pipe, states no length. Other damage goes unseen inside a clip, in a tar's last 11 KiB, or in a Parquet page with no checksum.
 
 Whole files are stored byte for byte. `import/duration` is in seconds, and comes and goes with its row's audio. A rerun keeps a value that you replaced.
-
-- A corpus may have 4,096 columns, and 1,024 different keys inside its JSON objects. Store an object whose keys vary with `--type COLUMN=json`. Long lists of such objects need it with fewer keys.

@@ -42,10 +42,10 @@ Reading that trace showed worse. A collection that frees in several turns kept i
 | Audio that a crashed or refused write sent | In a full collection. Until then a rerun need not send it. |
 | Replaced blocks of the log and tables of refs | After a week, or in a full collection that is short of room. Those from before a cold start are spared even then. They hold no samples. |
 
-In a folder, the programs that write do the collecting. One that starts when no round has begun for 90 s runs what is due, and waits up to 30 s for that as it exits. If short commands never leave time for a full collection, run `hedgerow gc`.
-
-Both run beside the load, ignore the timeout, and outlast each outage of up to 60 s. A full collection also starts by itself
+A full collection starts by itself
 after 1,000 forced deletes, a day after one, or within about two days of an upload of audio. One that a node missed is repeated when all nodes answer again, and one that ran in the week after a cold start may be repeated when that ends.
+
+In a folder, a writer that starts when no round has begun for 90 s runs what is due, and waits up to 30 s for that as it exits.
 
 A full collection reads the refs, the new commits and the garbage. The first after an upgrade or a restore reads all history. It works when a disk, its inodes or a quota run out, in a bucket too. For that a folder reserves half of what it has stored, up to 16 MiB, in `writer/`. On a shared file system it also holds room to copy its metadata. The next `gc` that ends with room to spare takes it back. Unless `gc` asks, the next waits 20 times as long as the last took, or less if that freed over 10,000 packs of commits.
 
@@ -70,6 +70,5 @@ If a pack is lost before it is counted, the op records of its commits give their
 A pack is kept whole if any of its commits is reachable. To keep objects that no commit refers to, list them in a `Root` record, under a key that starts with one of `ROOTS` in `format/records.py`.
 
 A part is published by joining the log, so an upload holds no epoch open, and routine rounds keep every part.
-A write names a part only if, after its epoch began, it finds it neither condemned nor gone. So either the second look sees that write, or the write sends the bytes again.
 
 While an upload renews its lease, no part is condemned that is as new as its beginning.

@@ -76,4 +76,3 @@ them again.
 | --- | --- |
 | A worker is killed or paused. | Others take its batches after 8 s, or up to 60 s under overload. Two batches at most are computed again, or one with `overlap=False`. A live worker may take hours. In a folder, a paused commit holds up all writes. |
 | An input of `fn`, the payload or a column of `where` changes before the result lands. | The sample is computed again, if it still passes. If an input key has gone, or keeps changing, it waits for a later run. |
-| A node dies. | Workers carry on within about 10 s. |

@@ -35,9 +35,3 @@ A founding can be interrupted after one member has made its journal. The others 
 ## What it costs
 
 Nodes that first start over a day after `init` need the command. Wiping a test cluster and putting `new-cluster` back no longer founds: delete `secrets/founded` too, or make a new one.
-
-## The limits, as of 0.9.0
-
-Unmounted disks look like new ones, so empty disks make a new store only once. Nodes do it unasked if they start within a day of `init`, with its `secrets/new-cluster`. They then delete that file, and write `secrets/founded`.
-
-A node that could not delete the file, or has it in memory, founds nothing and exits. But it cannot tell a fresh, writable copy from the first: with that file in it, empty disks would found again during the first day.

@@ -80,7 +80,6 @@ In a cluster, archived op ids have a share of their own, on the holders of the f
 
 The leader's `home` asks every holder how far it has read, each second, and moves shares in the map. The first holder's keeper **stores** each run as objects. A new holder takes those, and reads only the rest of the log, for which all other holders hash ids.
 It answers once it has the two ends of each run's file: a search first fetches the blocks that it reads, and the rest follows. On busy processors, moves and all but urgent repairs give way.
-The old holder drops its files once the new ones have theirs. No answer rests on the map: a question names its slots and a place in the log, and only a holder that has read that far in those slots answers.
 
 A holder that nobody asks hashes its newest claims only when a question comes. New claims stay in memory, and then go to an unchanging file, a **run**. One filter in memory, the **guide**, says which runs may have an id.
 A run sorts its values by producer and address, and keeps their **coverage**, a bit for each address, apart from the rest. A node unites each active producer's coverage in memory. An attach that meets none of its bits skips those runs.

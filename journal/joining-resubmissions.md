@@ -49,6 +49,5 @@ A resubmission waits for the attempt that is running, and then gets its answer. 
 | `Unauthorized` or `WrongStore`, which is `Unavailable` too | Not this try. But a token that is revoked, expired or not for the ref cannot stop an earlier one, nor can the wrong store. | Remove the cause, and resubmit `error.op_id`. A loop that retries `Unavailable` must catch these two first. |
 
 A refusal stops the tries under way of the same op id, ref and arguments, whatever their data. Their callers send them again until their `timeout`.
-A resubmission waits for a running attempt, and takes over after 3 s of silence.
 
 On a slow link, `timeout` counts from when the request last moved, and an answer that is arriving is never cut off. A transfer that is cut gets its `timeout` again, up to eight times.

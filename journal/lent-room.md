@@ -21,7 +21,3 @@ What the argument needed:
 **Cost.** Up to 8 MiB more in a local folder. On a full disk, the first to open the refs overwrites that.
 
 **Left.** Nothing is lent while another process keeps the refs open, on a shared file system, or where an overwrite takes new blocks, as on btrfs. The ballast alone serves there. And any commit may use the loan, so about a hundred new branches can leave deletes and `gc` no room. An expected failure shows that; no fix was tried.
-
-## As of 0.9.0
-
-On a full local disk, the first process to open the refs links two spare files from `writer/` in the place of the WAL and its index (`sqlite_room.py`). Commits then take no new block.

@@ -64,9 +64,8 @@ Now a replace, or an import that was half duplicate, merges with no probe and no
 
 ## How a plan gets its turn, as of 0.9.0
 
-It stores a new segment only to combine two revisions, or to move values to the target's copy of a row.
+A merge stores a new segment only to combine two revisions, or to move values to the target's copy of a row.
 
-The trunk keeps moving, so the front's **plan** of these changes lists the facts on which it rests, its **premises**.
 The trunk's queue checks them against the current head, and lands up to 256 merges with one pack and one transaction. If a premise has failed,
 the front plans the affected segments again. After two failures, the queue holds back the merges that would spoil it. If other processes spoil it still, a **notice** in the metadata has them wait too.
 `protect` and `delete_branch` swap the ref outside the queue, and get their turn by such a notice. So does a swap that has lost its races for 2 s.

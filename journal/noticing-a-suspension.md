@@ -37,8 +37,3 @@ A process may wake to find that most members are new to it: one was down when it
 
 A stranger with a wrong clock restarts a node's fronts and queues once, if there is no majority without it. They then take no writes until most clocks agree, as any that start. So a stranger is read within half a second of its link coming up, which leaves that to a second fault before then. A slow first reading is now kept, or the restart could repeat.
 A suspension still passes if the needed strangers' clocks are all slow by its very length, to within a second.
-
-## As of 0.9.0
-
-A machine may be suspended with its clocks. So each call of a front or a queue says what the receiver's clock should read, and is put off if that is 1.5 s out. The caller then asks the members' clocks. It sends the call again, or restarts if its own have stood still. A member that it never read counts by its wall clock, which must be like another's.
-A read may need no such call. So unless it comes with `admin.token`, its front first asks enough members' clocks to make a majority.

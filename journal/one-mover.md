@@ -72,7 +72,7 @@ One stall makes a put doubt every owner, and its budget for spares was counted i
 | The map has a new layout | Each machine walks a share of the slots. | It places every object that differs. |
 
 If an owner is away, a spare stands in or k gives way, and nothing is dropped. Such gifts leave a tenth of a disk free. One that lets its holder drop as much may use half the reserve, and so comes last. A refused gift defers only its own object.
-An order names a version of the map. A keeper with a newer one ignores it, and one with an older does not answer step 4. So two movers cannot undo each other.
+An order names a version of the map. A keeper with a newer one ignores it, and one with an older does not confirm its fragment. So two movers cannot undo each other.
 
 After an epoch's last drop, the small records that are left between holes in its log are appended again, read back, and erased. That frees their blocks.
 
@@ -88,7 +88,7 @@ A move waits for a full disk, and for an object that cannot be read without a si
 A machine is **given up** if an operator replaced or retired it while it was down. Before it leaves, one mover **calls the roll**: it looks for each published object by name. If the others cannot supply one, only `cluster accept-loss` ends the move. The map then notes that loss, until its objects are back or deleted.
 `cluster/map/safety.py` decides whether a move may begin.
 
-For that it must hear from all the other zones, or from all but f − 1 while those are whole. Up to f zones count as empty after 20 s of silence, if they are given up, dead, or **excused** by a minute's silence during a move.
+To become whole, a node must hear from all the other zones, or from all but f − 1 while those are whole. Up to f zones count as empty after 20 s of silence, if they are given up, dead, or **excused** by a minute's silence during a move.
 The map first notes that they may have last copies. Nothing is then called absent without their word, until a move takes them back or retires them.
 
 If it cannot rebuild an object that may have been acknowledged, it notes that, and never denies having had it.

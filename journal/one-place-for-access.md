@@ -47,10 +47,6 @@ the producers whose cells it changes, and those of which it supersedes something
 ## The rules, case by case, as of 0.9.0
 
 - To name audio that another token uploaded, a client must prove that it has the bytes.
-- Every node refuses a revoked token within 2 s. Requests under way still finish. A node that cannot reach the journal answers `Unavailable` rather than trust an older list.
-
-- All teams share one space of op ids, so start them with the job's name. Replaying one takes a token that may make the request.
-- `admin.token` works even while the journal is down, and cannot be revoked by command. To change it, put new random text in every node's file, and restart them in turn. A node refuses to start with an empty one.
 
 | on a protected branch | who may |
 | --- | --- |
@@ -62,28 +58,21 @@ A merge also replaces if it overrules work that the branch never had: if it brin
 or if `prefer="into"` keeps the caller's own value against another's.
 A job may correct its own work. If another job then brings the value that was corrected, that merge counts it as `suppressed`.
 
-Once `protect` returns, no forbidden change can land, even one that was under way. An earlier op id still gets its first answer. Forks of the branch are not protected.
 Protection holds in a folder too, where every writer is an administrator.
 
-| with that token | on a protected branch | on any other |
+| with `--producers 'asr-*'` | on a protected branch | on any other |
 | --- | --- | --- |
 | Write under `asr-v2` | By `enrich`, a merge or a revert, which may also replace and detach | Yes |
 | Write under `score` | No | Only by a merge or a revert, so it can merge the trunk into its own branch |
 | Import, with the `import/` keys | By a merge. To replace or remove takes `--can-replace`. | Yes |
 
 On a protected branch it may not hide or show another producer's values either, by removing, replacing or restoring their row, even with `--can-replace`. It may rerun an import that was reverted.
-A refusal is `Unauthorized`, writes nothing, and leaves the op id free. A token without `--producers` may still add under any producer.
 
-- Reading or writing there takes `--reads`, or an administrator with no `--refs`. Others are `Unauthorized`, whether they ask by name, commit id or op id.
+- Reading or writing under a restricted prefix takes `--reads`, or an administrator with no `--refs`. Others are `Unauthorized`, whether they ask by name, commit id or op id.
 
 - Such refs take no links. `hedgerow restrict` alone lists the prefixes, which may not overlap.
 
 - A restore keeps the rule. Whoever can open a folder or a backup reads all of it.
-
-Within 10 s of passing its quota, a token's imports, attaches and `enrich` are `Unauthorized`, and write nothing. Its reads, merges, undos and replays go on.
-Undoing frees nothing. To change a quota, revoke the token and make another of the same name, which keeps its usage.
-
-A bucket has its own `ca`, and its endpoint must then be `https://`, or on loopback, as a local tunnel is.
 
 Clients use only a node's first port. No token opens the others, which need `peer.secret` or the nodes' certificate, `node.pem` with `node.key`.
 `ca.key` signs the certificates of new hosts. Every node needs the whole `secrets/` folder. Give clients only `ca.pem`, and administrators `admin.token`.

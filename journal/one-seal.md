@@ -27,9 +27,7 @@ A question hops over one such run at a time, and a single wrong clock makes none
 
 ## The rules, as of 0.9.0
 
-Commits are stamped, and tokens expire, by the median of the members' clocks. So a minority may be wrong.
 If those that answer differ by over 2 s, and are too few to outvote each other, a newly started node answers `Unavailable` to writes, questions about a time, and tokens that may have expired.
-A folder uses the clock of the host that writes.
 
 **Stamps** order commits: each is later than its parents'. A commit is stamped before it lands. So any question about a time after a branch's head, and any `log(since=)`, **seals** the ref with that time.
 That fails the swaps under way, and every later commit is stamped after the seal, whatever its writer's clock. A reader that cannot write, as of a backup or a full disk, is refused beyond both head and seal, and told the head's id.

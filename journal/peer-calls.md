@@ -52,13 +52,10 @@ failure is known before the next merge. A read of an object also goes last to a 
 ## Absence and failover, as of 0.9.0
 
 An object is reported absent only when every machine in a majority of zones is whole and lacks it.
-Each supervisor follows the journal's **map** of the machines, shares it with its processes, and keeps a copy for cold starts.
 It is reported damaged or lost only when every storage node is whole, has verified what it has, and too little is intact. Either takes two rounds with the same answers. Any other failure to find it is `Unavailable`.
 
-Slow is not dead, so calls have no short deadline. A process pings a peer after 0.4 s of silence, and fails over if no answer comes.
-It dials an absent peer ever less often, down to once in 2 s unless it has calls for it, and looks each name up in a thread of its own.
+A process dials an absent peer ever less often, down to once in 2 s unless it has calls for it, and looks each name up in a thread of its own.
 A question whose caller has left is dropped (`calls/serving.py`). Only a few late reads of a process ask every node at once, and a holder answers all waiting questions with one look.
-Likewise a front sends each waiting client signs of life, and stops if it cannot reach most members.
 The client leaves a node that is silent for 0.4 s (up to 6 s under overload) until its `/health` passes, and avoids one that is far slower or busier than the rest.
 
 A node may answer its callers though its own links are cut. So a call to a `home` goes on to the next until one does it, and those that failed come last for 10 s. If none does it, the order stays.

@@ -88,5 +88,4 @@ A gift that may use the reserve was kept though its object was deferred. And a s
 
 ## The waits, as of 0.9.0
 
-A put returns once its object is covered. Holders refuse one that was made for an older layout.
 Puts travel in **rounds**: one call to each holder, which appends all its fragments with one write. A busy front's round waits until it has a put for a third of the requests in progress (half, from 20 machines), but at most 20 ms for each other machine and 0.3 s in all. Its holders may wait up to 25 ms more, to share a sync. A lone put never waits, nor does a merge's.

@@ -58,8 +58,3 @@ That seems to have been so on our busy disk, with batches of 64 and a sleep of 3
 
 A node's six ports, from 7400, serve clients, objects, the index, `home`, the supervisor and the journal.
 Open the first of **every** node to clients, which read clips from the nodes that hold them. A client that reaches half of the nodes or fewer, or whose URL names only one, reads through a front, at several times the cost.
-
-## The protocol, as of 0.9.0
-
-For several clips of 512 KiB or more in all, a front answers with a **read plan**: each chunk's checksum, its holders, and a **grant** that opens that range to that token for two minutes.
-The client asks the holders' fronts at once, which check the token as always, and checks each chunk itself. A holder decodes the ranges of one that is down, or silent for 0.1 s while the others answer. After any other failure, a front reads the rows whole.

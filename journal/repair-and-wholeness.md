@@ -50,16 +50,10 @@ at first undid hand-overs for as long as an audit ran; now only an owner does it
 
 ## What a node keeps and notices, as of 0.9.0
 
-In a node's data folder, `journal/` and `objects/` hold the data, which other zones can replace.
 `index/`, `repair/`, `high-water`, `refused-by-bucket` and `joined.*` can be made again, as can `map` while any node has its own.
 
 A node packs objects of up to 2 MiB into sparse files, so measure its folder with `du`. With less than 1 GiB free (a tenth, on a disk under 10 GiB) it refuses objects,
 to leave room for the journal and for `gc`. The other zones take the writes, and it catches up later.
-
-After every start or loss of files, a node compares its objects with the others', and rebuilds what it lacks. It is then **whole**.
-Until then it serves, but shows as `repairing` and counts as failed. A restart compares only what is new, but after a loss or an upgrade, or during a move, it compares everything.
-
-It must hear from enough zones. With three, a node that restarts while another is down keeps `repairing` until that one returns, or is replaced.
 
 A node notices missed writes within seconds, and looks for deleted files in about 2,000 epochs a second, newest first. It compares the sizes of about 1,000 files a second. Readers, `check` and a background scrub
 of up to 16 MiB a second find flipped bits. After a start, a node hashes the writes that a power cut may have torn, before it counts them.

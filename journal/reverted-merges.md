@@ -55,7 +55,7 @@ were back already seemed to be known to any branch that had those rows. It now l
 
 ## Which sources are refused, as of 0.9.0
 
-| the `Conflict` (the first five arise in either direction) | what to do |
+| the `Conflict` | what to do |
 | --- | --- |
 | A removal would take the very row or value that the other side imported or attached later. | `prefer` keeps that side's state. Work that is once left out is suppressed from then on, reruns included. |
 | The source's merge was reverted, with or without further commits, or it got that work from such a branch. | Revert the revert. |

@@ -25,8 +25,7 @@ The memos are now made when first used.
 
 ## A round, as of 0.9.0
 
-An operation whose epoch closes starts again. One that has run for 2 s takes a **lease**, and the collector waits for it.
-A lease that is not renewed for 10 s lapses, which only restarts its operation. While a lease is held, nothing from its epoch on is swept.
+An operation's lease that is not renewed for 10 s lapses, which only restarts its operation. While a lease is held, nothing from its epoch on is swept.
 
 One keeper, or a folder's writer, runs a round every 30 s, or sooner under load. A round reads no commit. After about 90 s of failed retries, another keeper takes over.
 
@@ -40,8 +39,6 @@ One keeper, or a folder's writer, runs a round every 30 s, or sooner under load.
 7. **Compact** swept segments of up to 128 rows and 16 KiB: copy those of each 4,096 log entries into large ones, which scans read in their place. A full collection drops each copy that has a row which it frees.
 
 The next round waits only for the ledgers and the op records' move, so a slow holder or index does not make the metadata grow.
-Steps 4 and 6 keep it within memory. They delete a key only once all epochs from before its move have closed,
-so no operation misses it.
 An archived key leaves only in a round that has read it back from its segment. So an interrupted round can only archive a key twice.
 
 With that, the keeper had 194 MB after 24 minutes, against 322. `blobs`, `home`, the journal and all descriptors were level by then. The keeper, fronts and the index still gained 1 to 3 MB a minute, within their caches' limits. No run of two hours was made.

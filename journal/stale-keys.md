@@ -106,8 +106,5 @@ The model test fails if a moving row drops the basis, if a revert does, or if th
 
 ## The basis and the checks, as of 0.9.0
 
-`enrich` names the inputs and the commit of each batch in its segment. A value's **basis** is its address there, and whatever stores the value again passes that on.
-The value is stale if those inputs differ between that commit and the one being read. A result that equals the stale value is a copy of its revision with a new basis. Of two equal values, a merge keeps the later basis.
-
 A search starts from a **check**: an earlier commit along first parents, with the rows that were stale there. It judges those, and the rows of the segments that have revised something since (`engine/reading/suspects.py`).
 A run, and any long search, leaves a new check in the metadata store, unless its rows take over 32 KiB. With no earlier check, as on an old pin or a subset's branch, all segments of values are listed once.

@@ -37,7 +37,3 @@ Each helper must first build the set of chosen rows, which is not divided. It do
 
 For 90% of 2.5 million rows on three nodes, the busiest front did 41 to 53% of the fronts' work, on a busy machine. For 90% of 20 million, the cluster took 4.9 s and a folder 6.8.
 The gain of dividing was not timed by itself.
-
-## As of 0.9.0
-
-A subset holds each segment under a mask. For up to a 32nd of the rows, the index says where their values lie. For more, all segments are read, and a cluster's fronts divide them.

@@ -5,7 +5,7 @@ Stable ids for each reader would have changed the ids of earlier imports. So `co
 
 It searches the branch's ids for those that the corpus does not name, and that end in the name of one of its clips. Usually there are none, and that is all.
 Otherwise each new row is looked up under the other ids that it could have had. A name is never enough, since `0001.wav` is in many corpora: the payloads are compared.
-The row takes the branch's id only if it is surely that clip and both ids are forms of one path. In doubt the import stops. The reference has [the table](../docs/reference/corpus-formats.md#ids-on-a-rerun).
+The row takes the branch's id only if it is surely that clip and both ids are forms of one path. In doubt the import stops. [The table](#the-search-as-of-090) is below.
 
 A first version also took equal columns for proof where there was no audio. But two corpora may agree in a file's name and a label, and a row would have vanished into another.
 

@@ -59,8 +59,3 @@ A merge in bulk costs by the leaf, and this by the segment: 35 to 50 ns a value,
   `pytest -p whole_segments` holds every short cut to the long way, under any tests.
 - One of 80 such histories disagreed with the model, under 0.8.0 too. The model took a branch that was deleted and made again for the same line, and so for a trunk that had been merged down. It now tells them apart.
 - With the new premise dropped, the simulator finds a wrong commit at its first seed.
-
-## As of 0.9.0
-
-A revert or detach removes first revisions without reading them. Where their segments are uncontested it asks no index, and its links take 20 bytes for each segment and key (`engine/undoing/erasing.py`).
-Its plan rests on a count of that producer's commits, so other producers' merges go on.

@@ -30,6 +30,9 @@ def accept_refs(store: tuple[str, str | None, float]) -> None:
     refuses with `WrongStore`. Put newer metadata back, or restore a backup. If you have neither, repeat it.
     That gives up the newer metadata, and lets you read what does not need the lost object. Most reads need a
     block. Copy that to a new store.
+
+    If you put newer metadata back after the older had been used, run this then, and delete again any branch
+    that was force-deleted meanwhile.
     """
     if found := hedgerow.accept_refs(*store):
         click.echo(f"Accepted, although {found}. What the refs do not hold will be collected.")
