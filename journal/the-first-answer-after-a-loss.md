@@ -49,6 +49,9 @@ The warden could have divided the lost share in the map instead. That needs no p
 
 The changes were not timed one by one.
 
+Later, with both sizes in turn, the write took 5.9, 4.4 and 4.6 s at 20 million rows, and 6.8, 6.6 and 7.0 at 200 million. The medians differ by **1.48 times,** where the aim is 1.5, so it is only just level there.
+With 200 cycles a second offered throughout, the larger took 9.6 s in one run. The rate was back a second later, and no answer was wrong.
+
 **On 13 machines,** with 1.05 billion rows and two shares lost, in one run: an old op id took 7.2 s, a branch 8.6, a scan 10.3, **a look-up 14.0 and a write with its merge 16.3.** So the aim of 15 s is still missed.
 
 | seconds | what the write waited for |
