@@ -113,6 +113,21 @@ Each empty machine now refilled at about 100 MB/s. Every answer was right; `chec
 
 **The questions.** Which functions, the kernel's included, make holders three times dearer on separate machines than in memory? And what do the new holders of the index wait for in their 44 s? Neither shows on one machine, which has no links and one disk.
 
+With 1,200 workers it made 712 a second at 53 ms, but under profilers, and the host took up to half of some machines. No answer was wrong.
+
+| by `perf`, % of the role | Python | kernel | TLS | own C | the largest single costs |
+| --- | --- | --- | --- | --- | --- |
+| Fronts, 22 ms | 38 | 25 | 17 | 2 | Handshakes, of writers that were passed from front to front |
+| `blobs`, 12.5 ms | 31 | 53 | 5 | | Buffered writes into fresh pages 20, syncs 7, waking threads 5 |
+| Index, 11 ms | 17 | 15 | 2 | 56 | The guide 14, tags 7.5, inserts 5 |
+| Keepers, 3.7 ms | 27 | 38 | 6 | | Zeroing fresh pages 14 |
+
+With six machines emptied at 980 million rows, a look-up took 40 s and a cycle 43.
+
+## With fewer handshakes, one filter, and tags fetched first (`516f29b1`)
+
+**The questions.** Do the gains for handshakes, fresh pages and searches show where they were found, beside 0.8.0? And does a lost share now answer within 15 s at a billion rows?
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
