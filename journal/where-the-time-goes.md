@@ -128,6 +128,29 @@ With six machines emptied at 980 million rows, a look-up took 40 s and a cycle 4
 
 **The questions.** Do the gains for handshakes, fresh pages and searches show where they were found, beside 0.8.0? And does a lost share now answer within 15 s at a billion rows?
 
+The round trip was 2 ms. The links were not measured on this set; the last three sets ended at 3,140 to 4,000 cycles a second.
+
+| phase | took | the limit, at 3,670 | typical request; slowest 1%, ms |
+| --- | --- | --- | --- |
+| Load 800 million rows | 107 s; 0.8.0 107 | 42 s | The five clients ended after 95 to 106 s |
+| 25,000 cycles, 2,400 workers | 16 s: 1,563 a second | 6.8 s | Branch 182; 476. Write 854; 1,529. Merge 238; 805. Delete 174; 459. Cycle 1,496; 2,588 |
+
+| in turn, 16 s each | workers | cycles a second | p99 of merge; of cycle, ms | server CPU, ms | sends | kB on the wire |
+| --- | --- | --- | --- | --- | --- | --- |
+| `516f29b1` | 1,500 | 1,286 | 590; 2,068, just too slow | 28.4 | 16.0 | 1,697 |
+| `516f29b1` | 2,400 | 1,563 | 805; 2,588, too slow | 27.0 | 13.7 | 1,627 |
+| 0.8.0, with its own driver | 700 | 546 | 1,657; 3,504, too slow | 78.0 | 77.7 | 1,742 |
+
+At 1,563 a second the servers spent 31% computing, 23 in the kernel, 12 taken by the host, 2 waiting for disks and 31 idle. Fronts took 10.7 ms a cycle, the index 7.3, `blobs` 6.1 and keepers 1.4.
+**Now waiting binds, and not the processors.** A branch seeks its op id in the archive and then commits, which is two rounds. A write has five. Each round is lengthened by the slowest machine, and the host took over a fifth of four of them.
+The leader's loop computed 55% of the time, and was queued for a core 27%: its machine also held two shares and the busiest front. The slowest merge took 3.8 s, where it had taken 32.
+
+**The same loss of six machines,** with 1.05 billion rows: a resubmission after 7.2 s, a branch after 8.6, a scan after 10.3, **a look-up after 14.0 and a cycle after 16.3.** There was no load and no `check`, and unsynced writes were not dropped.
+
+## Shorter rounds
+
+**The question.** With cores to spare and workers waiting, do shorter rounds of puts, of the index or of the leader give more cycles within the limits on the p99? One machine cannot say, since there the cores bind first.
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
