@@ -149,10 +149,10 @@ def test_all_else_goes_on_for_others(lab, n, tmp_path):
     assert lab.prefix in lab.run("restrict", token=lab.outsiders_token).stdout
 
 
-def test_a_copy_to_the_prefix_is_written_under_it(lab, tmp_path):
+def test_a_copy_to_the_prefix_is_written_under_it(lab, n, tmp_path):
     (other := hedgerow.connect(tmp_path)).create_branch("main").import_rows({"id": ["b"], "text": ["hush"]})
     other.pin("main", "v1")
-    copied = other.copy("v1", lab.member, lab.prefix + "copied")
+    copied = other.copy("v1", lab.member, lab.prefix + n.copied)
     with pytest.raises(Unauthorized):
         lab.outsider.snapshot(copied.id)
 
