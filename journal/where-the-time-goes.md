@@ -151,6 +151,27 @@ The leader's loop computed 55% of the time, and was queued for a core 27%: its m
 
 **The question.** With cores to spare and workers waiting, do shorter rounds of puts, of the index or of the leader give more cycles within the limits on the p99? One machine cannot say, since there the cores bind first.
 
+A first attempt gave nothing: the script that restarted the nodes by the clock hung, and the machines were given back before their logs were fetched.
+The second used `86013a9f` on slower machines, with 100 million rows and 1,700 workers for 12 s, in this order. No answer was wrong.
+
+| setting | cycles a second | cycle's p99, s | server CPU, ms | median branch; write, ms |
+| --- | --- | --- | --- | --- |
+| As it is, just after a restart | 1,090 | 4.2 | 39.5 | 164; 861 |
+| Puts 8 ms a holder for 20, [the index's beats halved](../experiments/shorter_beat.patch), the leader's 15 ms for 30 | 1,112 | 2.7 | 36.1 | 194; 689 |
+| As it is | 1,357 | 2.7 | 32.1 | 141; 687 |
+| Only the shorter puts and index | 1,375 | 2.9 | 33.8 | 148; 640 |
+| That, with **the leader's machine left out of the clients' URL** | **1,505; 1,413** | 1.8; 2.8 | 32.2; 33.1 | 146; 593 and 138; 650 |
+| That, with all 13 in it, in turn with the row above | 1,249; 1,206 | 2.5; 3.1 | 35.6; 36.6 | 168; 659 and 166; 707 |
+| That, with two of the leader's eight cores kept for the journal and `home` | 1,178; 1,237 | 2.5; 3.3 | 37.1; 36.8 | 167; 866 and 152; 706 |
+
+**Shorter rounds gain nothing that shows,** and a shorter beat at the leader made a branch slower. So the settings stay.
+**Keeping writers off the leader's machine gained 17 and 20%,** where keeping cores free there gained nothing. Only one machine led in these runs, so it may also have been a weak one.
+It is not built. A front could close writers' connections, but a client that knows only that node would then shake hands for each request. The node should rather say that it is busy, and let clients choose.
+
+## A loss of power under load
+
+**The question.** When all 13 machines lose their unsynced writes under load, and six come back empty, is every answer right, and is `check` clean after the refill? One machine has no 13 disks and links to refill.
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
