@@ -90,3 +90,83 @@ The logs had no other traceback. After a power cut of all, the gap in writes was
 - Retiring machines, folders, buckets, declared zones, wrong clocks, upgrades, copies, links and imports of corpora.
 - Tokens, backups, and damaged or full disks, except in those two runs, which had no crowd and were not repeated at `d80ceb94`.
 - The expiry of a read plan's grants, and `enrich` workers that are killed. Overlap was on, but had no counter.
+
+# The second check, of the work after `cfa36bd5`
+
+Another model that had written none of the code did the same for the index's guide, divided shares, handed-over writers, shelves, compaction, and the new filters, subsets and undoing.
+No confirmed write was lost, no row or value was wrong, and nothing stopped. Two reported counts were wrong.
+
+## The load
+
+The earlier clients ran beside these. In a folder only these ran, and were killed, paused and cut from power themselves.
+
+| clients | what the record had to show |
+| --- | --- |
+| A crowd, with cycles of 3 to 10,000 rows into one trunk of 0.4 to 6.8 million | Each write's and merge's counts are the model's for its parent, with rivals and `keep_existing`. No fork is of an old head. |
+| A reader of that trunk | Counts, scans and subsets by 13 kinds of filter equal a plain evaluation in NumPy, at that commit. Filters repeat, so earlier answers are used. |
+| Seeded jobs, each on its own trunk | After each import, attach, correction, detach, removal by ids or filter, restore and revert: the counts, a scan, two filters in the scan's order, and at times a subset and an older commit. A killed job runs again, with the same op ids and answers. |
+| Racers on one trunk, from the second folder on | Attaches, detaches of whole keys, reverts and `remove(where=)`, all at once, give the counts and contents of their order in the log. |
+| `gc` and `check`, throughout | Nothing is missing or damaged, and at the end there is no orphan. |
+
+To the earlier faults it adds rolling restarts, and the loss of a share by all three holders: of their whole disks from seven nodes on, and of their index below that.
+In runs marked †, 13 thresholds were lowered, so that a small store stores runs, divides shares and subsets, shelves and compacts. The cores were shared with other work.
+
+## Runs
+
+| commit | nodes | crowd | faults and changes | records | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `192a1aa1` † | A folder | 7 | 14 | 43,553 | Pass |
+| `192a1aa1` † | 7 | 16 | 16 | 33,957 | Pass |
+| `192a1aa1` † | 5, with TLS | 24 | 13 | 27,243 | Pass |
+| `09355998` † | 13, with TLS and a rolling restart | 16 | 8 | 39,779 | Pass |
+| `3a5169b0` † | 3 to 4, with replacements | 16 | 9 | 70,914 | Pass |
+| `3a5169b0` | 3 | `python -m faults run`, with the audit | 17 | 29,299 | Pass |
+| `3a5169b0` † | A folder | 7 | 5 | 8,937 | Fail, by the load's error. It replayed a removal with a malformed filter, and `InvalidInput` was right. |
+| `3a5169b0` | 7, with 6.8 million rows and ten lost shares | 32 | 20 | 47,165 | Pass |
+| `86013a9f` † | 5, with TLS | 20 | 18 | 32,340 | Pass |
+| `86013a9f` † | 7 to 10, with retirements | 16 | 12 | 63,735 | Pass |
+| `86013a9f` | 5 | `python -m faults run --only upgrade` | 13 | 65,133 | **Fail:** a dry run's `suppressed` was 163, not 164. See below. |
+| `067feaf9` † | 5, with TLS | 16 | 21 | 25,268 | Pass |
+| `067feaf9` † | A folder | 7 | 6 | 12,901 | Pass |
+
+`067feaf9` was frozen for the release. Not listed are a trial of the checker, and three starts whose clusters rightly refused a founding permit that lay in memory.
+In the first run at `067feaf9`, 20 wrong records were planted, and all were caught.
+
+Counters showed that each new path ran. In that same run, at least:
+
+| path | times |
+| --- | --- |
+| A write landed by the plain path | 2,454 |
+| A round of puts was timed to leave | 15,786 |
+| Packs were put in the background | 145 |
+| A front was handed a writer | 423 |
+| A guide was filled | 144 |
+| A holder answered for a fellow's slots | 352 |
+| A search fetched from a stored run | 231 |
+| A record was read from a shelf | 1,550 |
+| A compacted copy was opened | 61 |
+| `check` or `gc` called another front | 132 |
+| A subset was found by the index | 22 |
+| A part of a divided subset was worked out | 34 |
+| Values were erased by whole segments | 19 |
+| A filter consulted statistics | 312 |
+| A filter used an earlier commit's answer | 58 |
+
+## Findings
+
+- **`suppressed` missed a value that a reverted merge had brought already undone,** if both sides had imported its row. A replay of the record's 276 commits in a folder gives the same 163, by 0.8.0 too, so it needs no fault and is not new.
+  Such a merge stores the removal anew, for the other copy of the row, where it has no rival. `known_reverts.undone` took every segment without a rival for first revisions. It is a [known issue](../docs/reference/known-issues.md).
+- **`check` counted retired objects as orphans,** with no fault: 20 s after `gc` on an idle cluster. `gc` lets the next round compact the log's last stretch again, and the counted name was the copy that this replaced.
+  `635563b1` leaves retired objects out, and the same steps then counted none.
+- **`gc()` among rolling restarts answers.** While 13 nodes restarted in turn, calls took 11 to 25 s. None in any run went unanswered.
+  But one that meets a fault every 6 s, with power cuts of all among them, ends only after they do: it took 130 s and 132 s, and under 2 s afterwards. The manual says so.
+- The longest gap in a cluster's writes was 8 s, after a power cut of all 13. When a share lost all its holders, it was 5.3 s at most. In a folder, a process that was paused for 12 s held up the others for as long.
+- In one run a process again restarted because the refs had "gone back in time". No log that was read had a traceback.
+
+## Not judged
+
+- Timings, rates and costs, so nothing of 800 million rows, 4,000 workers or 2,000 merges a minute. The largest stored share was tens of megabytes.
+- The drop of cached pages, and syncs on a real disk: every disk was a loop device in memory.
+- Restrictions, quotas, `du`, lineage, reviews, the page and Ray. Buckets, declared zones, copies, links, imports of corpora, and stores and clients of earlier releases.
+- Tokens, backups, wrong clocks, and damaged or full disks, except as the runs of `faults` drew them.
+- `remove(where=)` among racers by a column that changes meanwhile. Filters on types other than integers, floats and text.
