@@ -155,7 +155,7 @@ Counters showed that each new path ran. In that same run, at least:
 ## Findings
 
 - **`suppressed` missed a value that a reverted merge had brought already undone,** if both sides had imported its row. A replay of the record's 276 commits in a folder gives the same 163, by 0.8.0 too, so it needs no fault and is not new.
-  Such a merge stores the removal anew, for the other copy of the row, where it has no rival. `known_reverts.undone` took every segment without a rival for first revisions. It is a [known issue](../docs/reference/known-issues.md).
+  Such a merge stores the removal anew, for the other copy of the row, where it has no rival. `known_reverts.undone` took every segment without a rival for first revisions. It now looks at all that the merge brought, which costs their headers, once for each reverted merge. The replay then gives 164. The checker wrote that fix, and its test.
 - **`check` counted retired objects as orphans,** with no fault: 20 s after `gc` on an idle cluster. `gc` lets the next round compact the log's last stretch again, and the counted name was the copy that this replaced.
   `635563b1` leaves retired objects out, and the same steps then counted none.
 - **`gc()` among rolling restarts answers.** While 13 nodes restarted in turn, calls took 11 to 25 s. None in any run went unanswered.

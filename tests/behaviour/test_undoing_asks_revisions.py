@@ -198,3 +198,19 @@ def test_an_id_whose_only_remove_was_reverted_is_not_withdrawn(store, n, main, f
         put(again, {"id": "x"})
     store.merge(store.revert(wrong.id, n[where]).id, n.main)
     assert put(main, {"id": "x"}).added == 1
+
+
+@pytest.mark.parametrize("replaces", [False, True])
+def test_what_a_reverted_merge_brought_undone_counts_though_each_side_imported_the_row(store, n, replaces):
+    left, right = store.create_branch(n.left), store.create_branch(n.right)
+    put(left, A)
+    put(right, A)
+    left.attach("p", {"id": ["a"], "k": [0]})
+    store.pin(n.left, n.earlier)
+    if replaces:
+        left.attach("p", {"id": ["a"], "k": [1]}, replace=True)
+    else:
+        left.detach("p")
+    store.revert(store.merge(n.left, into=n.right).id, on=n.right)
+    merged = store.merge(n.earlier, into=n.right)
+    assert (merged.added, merged.suppressed) == (0, 1)

@@ -133,7 +133,8 @@ async def undone(engine: Engine, entry: str, merge: StoredCommit) -> Undone:
     if (found := engine.overlays.get(merge_id)) is None:
         numbers, states, _ = await after.beyond(before)
         is_live = dict(zip(numbers.tolist(), (states & LIVE).tolist(), strict=True))
-        may_revise = (states & ROWS == 0) & (states & (CONTESTED | LIVE) != LIVE)
+        # Even one with no rival: a merge stores a revision anew for an equal row that lies elsewhere.
+        may_revise = states & ROWS == 0
         entries = await engine.log.get(numbers[may_revise].tolist())
         live = {number: each for number, each in entries.items() if is_live[number]}
         await engine.segments.headers(live.values())
