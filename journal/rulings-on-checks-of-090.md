@@ -131,7 +131,7 @@ No file was deleted, no seed changed, and no skip or expected failure was added 
 | `simulation/test_undoing_races.py` | A second planted fault. | Stricter. |
 | `simulation/world.py` | Small sizes for shelves, compaction and spilled names. | Stricter: small histories reach those. No old size changed, but a seed's history may. |
 | `bench/test_bench_lean.py`, `cluster/front/test_deputy.py`, `cluster/front/test_gathering.py`, `cluster/front/test_read_plans.py`, `cluster/journal/test_filled_disk.py`, `compatibility/test_old_clients.py`, `corpus/test_links.py`, `engine/reading/test_bundles.py`, `enrich/test_enrich.py`, `format/test_light_pages.py`, `format/test_stored_fixture.py` | Only new tests, and their imports. | Stricter. |
-| `index/test_archive_share.py`, `index/test_holders.py`, `index/test_moving_shares.py`, `simulation/test_flaky_log.py`, `simulation/test_haste.py`, `simulation/test_reads_from_holders.py`, `simulation/test_refills.py`, `simulation/test_rounds_of_puts.py` | Only new tests, and their imports. | Stricter. |
+| `behaviour/test_undoing_asks_revisions.py`, `index/test_archive_share.py`, `index/test_holders.py`, `index/test_moving_shares.py`, `simulation/test_flaky_log.py`, `simulation/test_haste.py`, `simulation/test_reads_from_holders.py`, `simulation/test_refills.py`, `simulation/test_rounds_of_puts.py` | Only new tests, and their imports. | Stricter. |
 
 That reader also did each task of sharing a store from the manual alone, on a folder and on three nodes, and Ray's on a folder and one node.
 With a token that lacked the right, it then asked for a restricted corpus by name, commit id, short id, op id, pickle, page, another token's read plan and forged pieces of an open commit, and by most of those again after a restore. Nothing leaked.
