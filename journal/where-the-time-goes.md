@@ -194,3 +194,26 @@ The middle run of the last row has fronts at 8.6 ms, the index at 5.9, `blobs` a
 
 **The first two rows flatter the new code.** 0.8.0 was past its p99 limits in both, and we did not find why it fell so far in the second. With 256 and 768 workers it has taken 24 to 31 ms, and 9.3 to 10.5.
 Against those, the gains are about 1.6 and 2.3 times.
+
+## The release on one machine (`9e5f20df`)
+
+**Method.** `hedgerow bench --lean --processes 6 --seconds 20 --check-fraction 0.05`, from a million rows, in memory, on 32 quiet EPYC cores, three times in turn with 0.8.0.
+Each release ran under its own driver, since the new one cannot write to old nodes. The numbers of workers come from earlier runs, and were not searched for. No answer was wrong.
+A † marks a run past the limits: 1 s for the merge's p99, and 2 for the cycle's.
+
+| options | release, workers | cycles a second | server CPU, ms | p99 of merge; of cycle, ms | sends | kB on the wire |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--nodes 13 --cores 2` | New, 1,200 | 1,146, 1,328, 1,351 | 20.5, 16.7, 16.5 | 420–534; 1,342–1,682 | 10–11 | 1,589–1,610 |
+| | 0.8.0, 640 | 604†, 715, 805 | 46.7†, 38.2, 33.7 | 690–1,125; 1,367–2,016 | 39–46 | 1,558–1,629 |
+| `--nodes 5 --cores 4` | New, 800 | 1,256, 1,369, 1,403 | 15.9, 14.8, 14.6 | 282–337; 927–1,070 | 7–8 | 1,414–1,426 |
+| | 0.8.0, 256 | 443†, 389†, 547 | 32.4†, 35.5†, 29.0 | 773–1,469; 1,653–3,512 | 26–30 | 1,417–1,462 |
+| With `--batch-rows 100` | New, 2,000 | 3,482, 3,794, 3,608 | 4.1, 3.8, 3.9 | 306–326; 855–926 | 1.9 | 58–59 |
+| | 0.8.0, 768 | 373†, 460†, 752† | 35.0†, 29.7†, 19.6† | 3,187–8,298; 5,155–8,790 | 15–27 | 66–87 |
+
+| times less CPU | each pair | floor | aim |
+| --- | --- | --- | --- |
+| 13 nodes | 2.28†, 2.28, 2.04 | 2.2: **met by the medians (2.28), and missed by one pair** | 3: missed |
+| Five nodes | 2.04†, 2.41†, 1.98 | 2: **not shown.** The medians give 2.2, but the only fair pair falls just short. | 2.5: missed |
+| 100 rows | 8.5†, 7.9†, 5.0† | 2.5: **not shown,** since 0.8.0 was overloaded. Its earlier 9.3 to 10.5 ms would give 2.4 to 2.7. | 4: not shown |
+
+On five nodes, 0.8.0 went without an answer for up to 5.1 s, and the new code for 0.1 at most. On 13, the new code's middle run has fronts at 7.3 ms, the index at 4.5, `blobs` at 2.2 and keepers at 1.5. Bytes did not fall.
