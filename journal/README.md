@@ -30,6 +30,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | In part: a replacement is named by its content and what it supersedes. |
 | [undo](undo.md) | A removal keeps out what it removed, by content. | In part: its exceptions ended with cells that only grow. |
 | [lineage](lineage.md) | A commit shares a growing set of its sources, functions and filters with its parent. | Stands |
+| [restricting-a-prefix](restricting-a-prefix.md) | A mark in a ref's line says what is restricted, and one key keeps the sums of the log. | Stands |
+| [ray-and-buckets](ray-and-buckets.md) | Ray's sink looks again only after a conflict, and `bucket` is XXH64 in Python. | Stands |
 | [subsets](subsets.md) | A subset has seen only what it holds. | In part: it now keeps removals too. |
 | [subsets-keep-removals](subsets-keep-removals.md) | A subset keeps removals, a revert needs its whole commit, and a detach takes what the branch has. | Stands |
 | [subsets-by-the-index](subsets-by-the-index.md) | A small subset asks the index for its values, and fronts divide a large one. | Stands |

@@ -172,6 +172,15 @@ It is not built. A front could close writers' connections, but a client that kno
 
 **The question.** When all 13 machines lose their unsynced writes under load, and six come back empty, is every answer right, and is `check` clean after the refill? One machine has no 13 disks and links to refill.
 
+This was `86013a9f`, with 290 million rows and 100 cycles a second from the real client. All lost power 12 s into the load, and the six were all holders of two shares.
+
+| after the start | resubmission | branch | scan | look-up | cycle | all whole |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 7.4 | 9.4 | 14.8 | **27** | **54** | Under 92 |
+
+All 7,322 cycles were answered and none wrongly, and `check` found nothing missing, damaged or short of copies. It counted 24 orphans, with no `gc` since the crash.
+**But the pause is over three times that of an idle store with a billion rows.** One holder took 44 s to copy 1 GB, though it had its tags after 5. The load's own answers stopped for 33 s, and its slowest write took 61.
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
