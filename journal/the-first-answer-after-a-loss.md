@@ -70,6 +70,10 @@ With 200 cycles a second offered throughout, the larger took 9.6 s in one run. T
 | Dealing runs, and not slots | Nearly no waste, but a search must then leave out the others' runs |
 | Parts below `malloc`'s threshold of 4 MiB | Joining one takes 0.4 ms, and not 1.7, as measured alone |
 
+**Under load it misses by far.** With 290 million rows and 100 cycles a second offered, in one run, a look-up took 27 s and a cycle 54. No answer was wrong. The logs show that the runs were adopted only after 15 s, and that all holders, emptied or not, read the log's last 2,700 segments until 20 s.
+Five holders then had their tags after 27 to 37 s, and **writes resumed at 49 s, when the second share had its first whole holder,** so the deal gained nothing. The rest is inferred from the code. Repair's 15 s of pause count from before the runs are opened, and ended at about 23 s.
+Hundreds of waiting writes each survey every run on the holder's loop and fetch their own blocks, at all three holders, and after 8 s for all slots. That takes the loop and the links from the copy. Large searches should probably wait for the copy, and fetch nothing.
+
 ## Holders that cannot call out
 
 They answered the warden, so only 30 rounds without progress replaced them, and writes waited for 34 s. Now the warden asks a holder that stands still to read the map, and counts it as silent if it says that it cannot.
