@@ -128,6 +128,8 @@ In runs marked †, 13 thresholds were lowered, so that a small store stores run
 | `86013a9f` | 5 | `python -m faults run --only upgrade` | 13 | 65,133 | **Fail:** a dry run's `suppressed` was 163, not 164. See below. |
 | `067feaf9` † | 5, with TLS | 16 | 21 | 25,268 | Pass |
 | `067feaf9` † | A folder | 7 | 6 | 12,901 | Pass |
+| `067feaf9` † | 7 | 16 | 12 | 17,981 | Pass |
+| The same, with the fix below | 3 | `python -m faults run`, with the audit | 19 | 36,741 | Pass |
 
 `067feaf9` was frozen for the release. Not listed are a trial of the checker, and three starts whose clusters rightly refused a founding permit that lay in memory.
 In the first run at `067feaf9`, 20 wrong records were planted, and all were caught.
