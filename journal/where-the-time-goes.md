@@ -226,3 +226,16 @@ A † marks a run past the limits: 1 s for the merge's p99, and 2 for the cycle'
 | 100 rows | 8.5†, 7.9†, 5.0† | 2.5: **not shown,** since 0.8.0 was overloaded. Its earlier 9.3 to 10.5 ms would give 2.4 to 2.7. | 4: not shown |
 
 On five nodes, 0.8.0 went without an answer for up to 5.1 s, and the new code for 0.1 at most. On 13, the new code's middle run has fronts at 7.3 ms, the index at 4.5, `blobs` at 2.2 and keepers at 1.5. Bytes did not fall.
+
+**Nothing else that we timed got slower.** These are of `067feaf9`, through the real client, in the same way, for 6 to 10 s. No answer was wrong, and the lab's day was not run.
+
+| `hedgerow bench` | release | cycles a second | cycle's p99, ms | server CPU, ms | client's |
+| --- | --- | --- | --- | --- | --- |
+| `--nodes 3 --saturate 1 --processes 1` | New | 48, 52, 51 | 59, 49, 44 | 28, 26, 26 | 2.2–2.4 |
+| | 0.8.0 | 37, 44, 42 | 51, 51, 61 | 41, 40, 40 | 2.5–2.9 |
+| `--saturate 8`, in a folder | New | 108, 117, 112 | 129, 105, 116 | | 32–35 |
+| | 0.8.0 | 80, 89, 84 | 154, 154, 201 | | 42–47 |
+| `--nodes 3 --mix bad-day --saturate 96 --processes 12` | New | 459, 488, 494 | 771, 731, 711 | 27, 29, 27 | 3.8–3.9 |
+| | 0.8.0 | 335, 457, 427 | 1,202, 998, 1,431 | 62, 47, 50 | 4.3–6.1 |
+
+The host delayed 0.8.0's first run of each the most.
