@@ -2,4 +2,5 @@
 
 `outcomes` are the answers of operations. They are stored as well as sent, so their fields keep their order.
 `limits` and `column_names` say what a request may hold, and `access` who may make it.
+`timeouts` says when a silent process counts as failed.
 """

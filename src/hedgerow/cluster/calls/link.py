@@ -15,6 +15,7 @@ from itertools import count
 from time import monotonic
 from weakref import WeakKeyDictionary
 
+from hedgerow.api.timeouts import CALL_SECONDS, PING_SECONDS, QUIET_SECONDS, RECONNECT_SECONDS
 from hedgerow.cluster.calls.dialling import dial
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
@@ -22,18 +23,12 @@ from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
 
-QUIET_SECONDS = 0.4
-PING_SECONDS = 0.8
-TICK_SECONDS = 0.1
-RECONNECT_SECONDS = 4
-"""A connection outlives a shorter silence, since handshakes would only add to an overload."""
+TICK_SECONDS = QUIET_SECONDS / 4
 REDIAL_SHARE, REDIAL_SECONDS = 0.01, 2
 """The time between two dials: this share of the peer's absence for each machine that is away, and at most."""
 REBUFF_SECONDS, IDLE_REBUFF_SECONDS = 2, 16
 """A peer that keeps hanging up on our greeting is left alone for ever longer: up to the first if it is called, and
 else the second. It may have replaced the machine that we call, at the same address, and a try costs it a handshake."""
-CALL_SECONDS = 300
-"""Ends a call whose handler hangs while the peer answers pings."""
 HOME_WATCH_SECONDS = 5
 """A home is pinged for this long after calls this close. Otherwise one that a failure has already delayed would
 wait again, to learn that the home failed too. A process uses few homes, and many nodes in their other roles."""

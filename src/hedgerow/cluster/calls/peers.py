@@ -10,6 +10,7 @@ from time import monotonic
 
 from xxhash import xxh3_64_intdigest
 
+from hedgerow.api.timeouts import AVOIDED_SECONDS
 from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Declined, Link
 from hedgerow.cluster.map.first import first_map
@@ -27,7 +28,6 @@ BULK_BYTES = 2 << 20
 _COLD_BULK_BYTES = 32 << 10
 """The fragments of audio are smaller, and come by the hundred."""
 _BEHIND_SECONDS = 0.1
-AVOIDED_SECONDS = 10
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
 
+from hedgerow.api.timeouts import LIFE_SECONDS
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.listener import BACKLOG, Acceptor
@@ -49,7 +50,6 @@ HELD_BYTES = 512 << 20
 """Once the requests in progress, or one caller's unsent answers, reach either, more are refused."""
 _HELLO_BYTES = 512
 _HELLO_SECONDS = 30
-_ALIVE_SECONDS = 0.2
 JOURNAL_DIALS_A_TURN = 6
 """A handshake takes up to 3 ms, and every process dials a journal that has come back. Its turns must stay short."""
 
@@ -110,7 +110,7 @@ class _Caller(Framed):
         goes_on = self._lacking_bytes > len(data)
         super().data_received(data)
         # A ping would wait behind a long upload, so show that it is being read.
-        if goes_on and not self._stranger and monotonic() - self._alive_at > _ALIVE_SECONDS:
+        if goes_on and not self._stranger and monotonic() - self._alive_at > LIFE_SECONDS:
             self._alive_at = monotonic()
             self.send(Kind.ALIVE)
 

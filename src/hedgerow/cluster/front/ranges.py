@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
+from hedgerow.api.timeouts import HUNG_READ_SECONDS
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.placement import slot_of, usual_k
@@ -42,8 +43,6 @@ from hedgerow.util.tasks import Cache
 GRANT_SECONDS = 120
 """By each node's own clock. If they differ by more, clients read through a front, which costs only time."""
 _BODIES_KNOWN = 50_000
-_HUNG_SECONDS = 1.0
-"""A disk that takes longer is read around."""
 
 
 class Seals:
@@ -147,14 +146,14 @@ class RangeServer:
         return [wire.encode(misdirected, None), room[:end]]
 
     def _has_a_disk(self) -> bool:
-        return self._live.me.storage and self._disk.longest_read_seconds() < _HUNG_SECONDS
+        return self._live.me.storage and self._disk.longest_read_seconds() < HUNG_READ_SECONDS
 
     async def _located(self, names: set[str]) -> dict[str, Body]:
         known = self._bodies()
         bodies = {name: body for name in names if (body := known.get(name))}
         if len(bodies) < len(names) and self._has_a_disk():
             with suppress(TimeoutError, Unavailable):
-                async with asyncio.timeout(_HUNG_SECONDS):
+                async with asyncio.timeout(HUNG_READ_SECONDS):
                     found = await self._disk.locate({it: self._likely(it) for it in names - bodies.keys()})
                 for name, body in found.items():
                     known.put(name, body, 1)
@@ -170,7 +169,7 @@ class RangeServer:
         """Returns the indexes of those that this disk did not give."""
         if (left := self._disk.fill_at_hand(ranges)) and self._has_a_disk():
             with suppress(TimeoutError, Unavailable):
-                async with asyncio.timeout(_HUNG_SECONDS):
+                async with asyncio.timeout(HUNG_READ_SECONDS):
                     return [left[at] for at in await self._disk.fill([ranges[at] for at in left])]
         return left
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
+from hedgerow.api.timeouts import INDEX_HEDGE_SECONDS
 from hedgerow.cluster.calls.delays import Delay
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import Frequent, Part
@@ -20,7 +21,6 @@ from hedgerow.util.tasks import abandon, spawn
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
-_HEDGE_SECONDS = 0.35
 _MARGIN_SECONDS = 0.01
 """A later holder must be this much quicker. One that is asked about every segment need not read the log."""
 _SLOW_SECONDS, _SLOW_BEATS = 0.05, 2.5
@@ -90,7 +90,7 @@ class Holders:
         if not asks:
             return []
         began, orders = self._now(), [self.in_order(each.part, beat_seconds) for each in asks]
-        patience, together = _HEDGE_SECONDS + beat_seconds, _Together(len(asks))
+        patience, together = INDEX_HEDGE_SECONDS + beat_seconds, _Together(len(asks))
         calls = [
             self._start(method, nodes[0], each, beat_seconds, together)
             for nodes, each in zip(orders, asks, strict=True)
@@ -141,7 +141,7 @@ class Holders:
             return await method.call(self._peers, node, ask.in_full())
 
         async def others() -> Answer:
-            return await first_answer([partial(answer_of, node) for node in nodes[1:]], _HEDGE_SECONDS)
+            return await first_answer([partial(answer_of, node) for node in nodes[1:]], INDEX_HEDGE_SECONDS)
 
         first, began = partial(answer_of, nodes[0], call), self._now()
         if len(nodes) == 1 or (call.done() and not call.exception()):
@@ -149,18 +149,18 @@ class Holders:
         try:
             return await first_answer([first, others], self._hedging.delay(seconds_left))
         except Unavailable:
-            if self._now() < began + _HEDGE_SECONDS:
+            if self._now() < began + INDEX_HEDGE_SECONDS:
                 raise
         # One that failed early may have come back while the others were tried.
-        return await first_answer([partial(answer_of, node) for node in nodes], _HEDGE_SECONDS)
+        return await first_answer([partial(answer_of, node) for node in nodes], INDEX_HEDGE_SECONDS)
 
     def _expected(self, node: Node, now: float, beat_seconds: float) -> float:
         seconds = (delay := self._delays[node.name]).expected(now)
-        if beat_seconds and seconds < _HEDGE_SECONDS + beat_seconds:
+        if beat_seconds and seconds < INDEX_HEDGE_SECONDS + beat_seconds:
             seconds = delay.remembered(now) if now < self._shunned_until.get(node.name, 0) else 0
         if not self._peers.is_suspect(node, None):
             return seconds
-        return math.inf if self._peers.is_suspect(node, "index") else max(seconds, _HEDGE_SECONDS)
+        return math.inf if self._peers.is_suspect(node, "index") else max(seconds, INDEX_HEDGE_SECONDS)
 
     def _note(
         self,
@@ -183,7 +183,7 @@ class Holders:
             self._slow_since.pop(node.name, None)
             return
         is_one_stall = began < self._slow_since.setdefault(node.name, now)
-        if beat_seconds and not (is_one_stall and seconds < _HEDGE_SECONDS + beat_seconds):
+        if beat_seconds and not (is_one_stall and seconds < INDEX_HEDGE_SECONDS + beat_seconds):
             self._shunned_until[node.name] = now + _SHUNNED_SECONDS
 
     def _common_seconds(self, node: Node, now: float) -> float:

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from msgspec import Raw, msgpack
 
+from hedgerow.api.timeouts import ELECTION_SECONDS, JOURNAL_HEDGE_SECONDS
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
@@ -46,13 +47,13 @@ from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.refs import REIGN, Entry, Guard, Life
 from hedgerow.util.tasks import abandon, spawn
 
-_SEARCH_SECONDS = 2.5
+_SEARCH_SECONDS = 5 * ELECTION_SECONDS
+"""A call waits this long for a leader to be elected."""
 _RETRY_SECONDS = 0.05
 _WATCH_SECONDS = 0.05
 """A process that was idle during an election learns of it only through a call that waits."""
-_TENURE_SECONDS = 0.25
+_TENURE_SECONDS = ELECTION_SECONDS / 2
 """A leader that has committed has no successor for this long, unless it says so or its connections end."""
-_HEDGE_SECONDS = 0.1
 _NEWS_WEIGHT = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
@@ -211,7 +212,7 @@ class JournalRefs:
                 raise Unavailable(f"{follower.name} is behind")
             return method.answer_in(answer)
 
-        return await first_answer([ask, partial(self.call, method, request)], _HEDGE_SECONDS)
+        return await first_answer([ask, partial(self.call, method, request)], JOURNAL_HEDGE_SECONDS)
 
     async def call_beside_leader(self, method: Method[Request, Answer], request: Request) -> Answer:
         """Call the home on the leader's node. If that fails, all callers try the other members' in the same order.

@@ -11,12 +11,12 @@ from functools import partial
 from itertools import count
 from typing import TypeAlias
 
+from hedgerow.api.timeouts import HEARTBEAT_SECONDS
 from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
 from hedgerow.cluster.journal.consensus.files import Files, Image, NoRoom
 from hedgerow.cluster.journal.consensus.key_map import View
 from hedgerow.cluster.journal.consensus.member import Member, store_id
 from hedgerow.cluster.journal.consensus.messages import Letter, Standing, Synced, Write
-from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS
 from hedgerow.util.tasks import spawn
 
 LEAST_BATCH_BYTES = 16 << 20
@@ -27,7 +27,7 @@ _REFRESH_BYTES_A_SECOND = 64 << 10
 """It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
 _INSPECT_TICKS = 10
 _RETRY_SECONDS = 5
-_RETRY_TICKS = round(_RETRY_SECONDS / TICK_SECONDS)
+_RETRY_TICKS = round(_RETRY_SECONDS / HEARTBEAT_SECONDS)
 
 _Job: TypeAlias = Write | Callable[[], None]
 
@@ -101,7 +101,7 @@ class Disk:
         is_long = self._files.batch_bytes > max(
             LEAST_BATCH_BYTES, _CHECKPOINTS * self._files.checkpoint_bytes
         )
-        age_seconds = (self._ticks - self._checkpointed_at) * TICK_SECONDS
+        age_seconds = (self._ticks - self._checkpointed_at) * HEARTBEAT_SECONDS
         is_old = age_seconds > max(_REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND)
         if (is_long or is_old) and self._ticks >= self._retry_at:
             self._is_checkpointing, self._checkpointed_at = True, self._ticks

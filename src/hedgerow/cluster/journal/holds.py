@@ -4,10 +4,10 @@ import asyncio
 import logging
 from time import monotonic, process_time
 
-from hedgerow.cluster.journal.consensus.replica import ELECTION_TIMEOUT_TICKS, TICK_SECONDS
+from hedgerow.api.timeouts import ELECTION_SECONDS
 from hedgerow.cluster.journal.starvation import Starvation
 
-MOST_SECONDS = ELECTION_TIMEOUT_TICKS * TICK_SECONDS / 3
+MOST_SECONDS = ELECTION_SECONDS / 3
 """A longer hold is a fault in hedgerow, and is logged."""
 _LOOK_SECONDS = 0.025
 

@@ -5,6 +5,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from hedgerow.api.timeouts import ELECTION_SECONDS
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.journal.beat import Pace
 from hedgerow.cluster.journal.consensus.chain import Position
@@ -18,7 +19,7 @@ State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
 
 NOT_LEADING = b""
 """The answer to a call that is for the leader, from a member that has done nothing about it."""
-HOLD_SECONDS = 1.0
+HOLD_SECONDS = 2 * ELECTION_SECONDS
 """How long a member keeps the question whether it leads, in case it soon does."""
 
 

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import wraps
 from typing import NoReturn, ParamSpec
 
+from hedgerow.api.timeouts import HEARTBEAT_SECONDS
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import rereading, wire
@@ -17,7 +18,7 @@ from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.leadership import Leadership
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Letter, Message, Snapshot
-from hedgerow.cluster.journal.consensus.replica import TICK_SECONDS, UNFIT_TICKS
+from hedgerow.cluster.journal.consensus.replica import UNFIT_TICKS
 from hedgerow.cluster.journal.departures import has_ended
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.high_water import HighWater
@@ -244,13 +245,13 @@ class Runner:
                 if not self.transfers.receivers:  # Their receivers need all that follows.
                     replica.chain.trim(KEPT_BYTES)
                 self._log_changes()
-                await asyncio.sleep(TICK_SECONDS)
+                await asyncio.sleep(HEARTBEAT_SECONDS)
 
     def _look_for_the_silent(self) -> None:
         """At each tick of the first second, and then once a second."""
 
         async def look(leadership: Leadership, node: Node, ticks: int) -> None:
-            if await has_ended(node, ticks * TICK_SECONDS):
+            if await has_ended(node, ticks * HEARTBEAT_SECONDS):
                 leadership.give_up(node.id)
 
         if leadership := self.member.replica.leadership:
@@ -290,7 +291,7 @@ class Runner:
     async def _watch_starvation(self) -> NoReturn:
         while True:
             await self.serving.wait()
-            await asyncio.sleep(2 * TICK_SECONDS)
+            await asyncio.sleep(2 * HEARTBEAT_SECONDS)
             share = self._holds.starvation.share
             if share > LEAST_SHARE and self._loop.time() - self._elected > calm_seconds(share):
                 voters = self.member.replica.voters

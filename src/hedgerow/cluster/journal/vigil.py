@@ -13,6 +13,7 @@ from functools import partial
 from math import inf
 from typing import NamedTuple, NoReturn
 
+from hedgerow.api.timeouts import JOURNAL_HEDGE_SECONDS
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
@@ -28,7 +29,6 @@ _LATE_SECONDS = 1.5
 _POLL_SECONDS, _LOOK_SECONDS = 10.0, 0.5
 _POLLED_MEMBERS = 9
 """With more, polls are rarer in proportion. They only keep the readings from drifting."""
-_HEDGE_SECONDS = 0.1
 _MARK = b"\xc1"
 """No MessagePack starts with it. Alone, it answers a call that was put off."""
 _HEAD = struct.Struct("<cd")
@@ -105,7 +105,7 @@ class Vigil:
         return answer
 
     async def _confirm(self, batch: list[Waiting[None, None]]) -> None:
-        await first_answer([self._glance, self._check], _HEDGE_SECONDS)
+        await first_answer([self._glance, self._check], JOURNAL_HEDGE_SECONDS)
         for waiting in batch:
             waiting.answer.set_result(None)
 

@@ -18,12 +18,12 @@ from typing import IO
 
 import psutil
 
+from hedgerow.api.timeouts import HUNG_PROBE_SECONDS
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings.config import majority
 
-HUNG_SECONDS = 3
 _TIMES_SLOWER = 4
 _TICK_SECONDS = 0.5
 _REST_SECONDS = 1
@@ -56,7 +56,7 @@ class DiskWatch(AbstractContextManager["DiskWatch"]):
 
     @property
     def waiting_for(self) -> str | None:
-        return f"the disk of {self._me.data} to answer" if self._waits[-1] >= HUNG_SECONDS else None
+        return f"the disk of {self._me.data} to answer" if self._waits[-1] >= HUNG_PROBE_SECONDS else None
 
     def __enter__(self) -> "DiskWatch":
         threading.Thread(target=self._watch, name="disk watch", daemon=True).start()

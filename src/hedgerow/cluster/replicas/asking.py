@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import cache
 from typing import NamedTuple, TypeAlias
 
+from hedgerow.api.timeouts import HUNG_READ_SECONDS, READ_HEDGE_SECONDS
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import READ
@@ -18,12 +19,11 @@ from hedgerow.storage.hedging import Hedging
 from hedgerow.storage.object_logs.objects import BYTES_A_READ
 from hedgerow.util.tasks import offload, spawn
 
-HEDGE_SECONDS = 0.05
+HEDGE_SECONDS = READ_HEDGE_SECONDS
+"""A call is due after this, plus time for its bytes and for each of its reads."""
 HEDGE_BYTES_PER_SECOND = 20 << 20
 HEDGE_SECONDS_A_READ = 0.001
 READS_A_CALL = 1024
-HUNG_SECONDS = 1
-"""A call that is so much later is raced whatever the budget, and its holder is read around while it lasts."""
 LONGEST_AVOIDED_SECONDS = 60
 _EMPTY_SECONDS, _EMPTY_MISSES, _MISSES_A_HIT = 2, 8, 3
 """A holder that lacks most of what it is asked for has lost its disk, and is read around for this long."""
@@ -83,7 +83,7 @@ class Asker:
                 if not left:
                     return
                 timely = [call.due for answer, call in calls.items() if answer not in late]
-                grace = 0 if timely and self._hedging.has_credit() else HUNG_SECONDS
+                grace = 0 if timely and self._hedging.has_credit() else HUNG_READ_SECONDS
                 until = (min(timely) if timely else max(call.due for call in calls.values())) + grace
                 if (is_hung := not timely and until <= clock()) and on_hang():
                     return
@@ -169,7 +169,7 @@ class Asker:
             return True
         if (left := self._left[id]) and next(
             iter(left.values())
-        ) + HUNG_SECONDS < asyncio.get_running_loop().time():
+        ) + HUNG_READ_SECONDS < asyncio.get_running_loop().time():
             return True
         return id != self._peers.live.me.id and self._peers.is_suspect(self._peers.live.node(id), "blobs")
 

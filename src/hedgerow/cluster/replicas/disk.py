@@ -30,6 +30,7 @@ from typing import Literal
 
 import msgspec
 
+from hedgerow.api.timeouts import PATIENCE_SECONDS
 from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.deletions import Deletions
 from hedgerow.cluster.replicas.losses import Losses
@@ -44,7 +45,6 @@ from hedgerow.cluster.replicas.names import (
     without,
 )
 from hedgerow.cluster.replicas.seen import Seen
-from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable

@@ -8,9 +8,10 @@ from functools import partial
 from itertools import chain
 from typing import Any, TypeAlias
 
+from hedgerow.api.timeouts import HUNG_READ_SECONDS
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Layout
-from hedgerow.cluster.replicas.asking import HUNG_SECONDS, Asker
+from hedgerow.cluster.replicas.asking import Asker
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
 from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
@@ -45,7 +46,7 @@ class Reader:
         self._inquiry = Inquiry(peers.live, Stragglers(peers))
         self._known = Cache[tuple[int, int, Lead | None]](OBJECTS_KNOWN)
         """The size and k of objects that were guessed wrongly, and their holders if those had to be asked for."""
-        self._late_turns = Turns(LATE_INQUIRIES_AT_ONCE, HUNG_SECONDS)
+        self._late_turns = Turns(LATE_INQUIRIES_AT_ONCE, HUNG_READ_SECONDS)
         self._reports: set[tuple[str, str]] = set()
 
     async def get(self, name: str, span: Span | None) -> Bytes:

@@ -5,6 +5,7 @@ import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
+from hedgerow.api.timeouts import PATIENCE_SECONDS
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.placement import Placement
@@ -12,7 +13,6 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import abandon, spawn
 
-PATIENCE_SECONDS = 15
 _TIMES_SLOWER = 10
 _AGAIN_SECONDS = 1
 _MISSED_SECONDS = 5

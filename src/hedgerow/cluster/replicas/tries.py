@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from functools import cache
 
+from hedgerow.api.timeouts import PUT_HEDGE_SECONDS
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.map.coverage import covers
 from hedgerow.cluster.replicas.messages import Stale
@@ -16,7 +17,8 @@ from hedgerow.storage.coding.keys import Held, key_of
 from hedgerow.storage.objects import Bytes
 
 STAND_IN_TRIES = 2
-LEAST_PATIENCE_SECONDS = 0.1
+LEAST_PATIENCE_SECONDS, MOST_PATIENCE_SECONDS = PUT_HEDGE_SECONDS
+"""After the second, or after the usual patience if that is longer, a spare is sent a copy whatever the budget."""
 PATIENCE_RATIO = 5
 """A spare is sent a copy when an owner takes this many times as long as is usual."""
 HASTY_SHARE = 0.02
@@ -24,8 +26,6 @@ HASTY_BURST_BYTES = 2 << 20
 LEAST_HASTY_BYTES = 16 << 10
 """Such puts are at most this share of the bytes. To drop a spare's fragment again, a keeper reads the whole object, and
 has every owner read its own back, which costs several times as much as the put did."""
-MOST_PATIENCE_SECONDS = 0.5
-"""After this, or after the usual patience if that is longer, a spare is sent a copy regardless."""
 
 
 class TooFew(Unavailable):

@@ -76,6 +76,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import astuple, replace
 
+from hedgerow.api.timeouts import ELECTION_TIMEOUT_TICKS
 from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
 from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
 from hedgerow.cluster.journal.consensus.kinship import Kinship
@@ -105,14 +106,11 @@ from hedgerow.cluster.journal.consensus.quorum import Quorum
 from hedgerow.cluster.journal.consensus.steps import Goal
 from hedgerow.cluster.journal.consensus.witness import Witness
 
-TICK_SECONDS = 0.1
-ELECTION_TIMEOUT_TICKS = 5
-"""A member that has heard no leader for this long tries to lead."""
-UNFIT_TICKS = 10
+UNFIT_TICKS = 2 * ELECTION_TIMEOUT_TICKS
 """The handicap of a member that should lead only if no other can."""
 _HEARD_TICKS = 2
-_FREE_TICKS = 4
-_RESIGN_TICKS = 10
+_FREE_TICKS = ELECTION_TIMEOUT_TICKS - 1
+_RESIGN_TICKS = 2 * ELECTION_TIMEOUT_TICKS
 _HAND_OVER_TICKS = 50
 """A leader that is not wanted, and was elected again all the same, serves this long before it tries anew."""
 _ORDER_TICKS = 300

@@ -14,6 +14,7 @@ from itertools import repeat
 
 import numpy as np
 
+from hedgerow.api.timeouts import GONE_SECONDS
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import SLOTS, Layout, Machine, Map
@@ -46,8 +47,6 @@ LATE_SECONDS = 3 * BACKLOG_SECONDS
 """A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
 STALLED_SECONDS = 4
 """A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
-GONE_SECONDS = 20
-"""A machine that the map calls away or given up is gone once it has been silent for this long."""
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 CATCH_UP_POLLS_A_SECOND = 40
