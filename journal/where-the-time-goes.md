@@ -166,7 +166,7 @@ The second used `86013a9f` on slower machines, with 100 million rows and 1,700 w
 
 **Shorter rounds gain nothing that shows,** and a shorter beat at the leader made a branch slower. So the settings stay.
 **Keeping writers off the leader's machine gained 17 and 20%,** where keeping cores free there gained nothing. Only one machine led in these runs, so it may also have been a weak one.
-It is not built. A front could close writers' connections, but a client that knows only that node would then shake hands for each request. The node should rather say that it is busy, and let clients choose.
+The node now [says that it is busy, and clients choose](sparing-the-leader.md).
 
 ## A loss of power under load
 

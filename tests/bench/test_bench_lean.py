@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from collections import Counter
+from contextlib import closing, suppress
 from functools import partial
 from unittest.mock import Mock
 
@@ -10,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 import hedgerow
+from hedgerow.api.hosts import BUSY_HEADER
 from hedgerow.bench import lean_calls
 from hedgerow.bench.lean_calls import Caller
 from hedgerow.bench.plan import Plan
@@ -68,7 +71,7 @@ def test_a_call_waits_while_the_node_gives_signs_of_life(monkeypatch):
     async def main():
         clock = [0.0]
         monkeypatch.setattr(lean_calls, "monotonic", lambda: clock[0])
-        connection = lean_calls._Connection()
+        connection = lean_calls._Connection(Mock())
         connection.transport = Mock()
         answer = connection.ask([])
         for clock[0] in 1, 2, 3:
@@ -80,3 +83,32 @@ def test_a_call_waits_while_the_node_gives_signs_of_life(monkeypatch):
         assert answer.result() is None
 
     asyncio.run(main())
+
+
+def test_the_workers_of_a_busy_node_spread_over_the_others(monkeypatch):
+    monkeypatch.setattr(lean_calls, "SILENCE_SECONDS", 3600)
+    monkeypatch.setattr("hedgerow.client.http.nodes.monotonic", lambda: 0)
+    calls = Counter()
+
+    async def serve(number, reader, writer):
+        with closing(writer), suppress(asyncio.IncompleteReadError, ConnectionError):
+            while head := await reader.readuntil(b"\r\n\r\n"):
+                await reader.readexactly(int(head.split()[-1]))
+                calls[number] += 1
+                hint = b"" if number else BUSY_HEADER + b": 1\r\n"
+                writer.write(b"HTTP/1.1 200 OK\r\n%bContent-Length: 0\r\n\r\n" % hint)
+
+    async def main():
+        servers = [await asyncio.start_server(partial(serve, n), "127.0.0.1", 0) for n in range(4)]
+        session = Mock()
+        hosts = ",".join(f"127.0.0.1:{it.sockets[0].getsockname()[1]}" for it in servers)
+        session.store.session.target, session.store.session.ca_file = f"hedgerow://{hosts}", None
+        nodes = lean_calls.nodes_of(session)
+        callers = [Caller(session, worker, None, nodes) for worker in range(12)]
+        for caller in [callers[0], *callers]:
+            await caller._post("CreateRef", b"")
+        for each in *callers, *servers:
+            each.close()
+
+    asyncio.run(main())
+    assert calls == {0: 1, 1: 4, 2: 4, 3: 4}

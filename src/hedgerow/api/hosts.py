@@ -14,6 +14,8 @@ SMALL_OPERATION_BYTES = 4 << 20
 MAP_HEADER = b"hedgerow-map"
 CROWDED_HEADER = b"hedgerow-crowded"
 """In a sign of life: the front has far more requests than it can work on, so its next signs may be late."""
+BUSY_HEADER = b"hedgerow-busy"
+"""In an answer: the node goes on serving, but a client that has a choice should call others for a while."""
 
 
 class MapNews(NamedTuple):

@@ -13,7 +13,7 @@ import pyarrow as pa
 from hedgerow import Branch
 from hedgerow.bench.calls import expect
 from hedgerow.bench.cycle import Cycle, Session
-from hedgerow.bench.lean_calls import Caller
+from hedgerow.bench.lean_calls import Caller, nodes_of
 from hedgerow.bench.plan import Kind
 from hedgerow.bench.pool import tick
 from hedgerow.bench.records import Outcome
@@ -33,7 +33,7 @@ async def closed_loop(
 ) -> None:
     """Adds the cycles of clean jobs to `cycles`."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(len(workers) or 1))
-    tls = writers_tls(session.store.session.ca_file)
+    tls, nodes = writers_tls(session.store.session.ca_file), nodes_of(session)
     shared, end = _with_tables(session, jobs), session.plan.settings.window[1]
 
     async def work(caller: Caller) -> None:
@@ -48,7 +48,7 @@ async def closed_loop(
         caller.close()
 
     session.sleep_until(0)
-    await asyncio.gather(*(work(Caller(session, worker, tls)) for worker in workers))
+    await asyncio.gather(*(work(Caller(session, worker, tls, nodes)) for worker in workers))
 
 
 def _with_tables(session: Session, jobs: range) -> Iterator[tuple[int, pa.Table]]:

@@ -7,16 +7,16 @@ from functools import partial
 from http import HTTPStatus
 from time import monotonic
 from typing import Any
-from urllib.parse import urlsplit
 
 import pyarrow as pa
 
-from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
+from hedgerow.api.hosts import is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import USER_AGENT
 from hedgerow.bench.cycle import Session
+from hedgerow.client.http.connection import parse_address
 from hedgerow.client.http.heads import Head
-from hedgerow.client.http.nodes import SILENCE_SECONDS
+from hedgerow.client.http.nodes import SILENCE_SECONDS, Node, Nodes
 from hedgerow.client.session import SCHEME
 from hedgerow.service import wire
 from hedgerow.service.messages import Operation
@@ -27,7 +27,8 @@ _CALL_SECONDS = 10
 class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
-    def __init__(self) -> None:
+    def __init__(self, node: Node) -> None:
+        self.node = node
         self.answer: asyncio.Future[bytes | None] = asyncio.Future()
         """Its body, if the call succeeded."""
         self._held = b""
@@ -61,6 +62,8 @@ class _Connection(asyncio.Protocol):
         if head and len(self._held) >= head.size + (head.body_size or 0):
             self.end(self._held[head.size :] if head.status == HTTPStatus.OK else None)
             self._held = b""
+            if head.is_busy:
+                self.node.hear_busy()
             if not head.keeps_alive:
                 self.transport.abort()
 
@@ -72,11 +75,19 @@ class _Connection(asyncio.Protocol):
             self.answer.set_result(body)
 
 
-class Caller:
-    """One worker's connection. Workers are dealt to the nodes of the URL, and each moves on when a call fails."""
+def nodes_of(session: Session) -> Nodes:
+    """For the callers of one event loop to share."""
+    return Nodes(map(parse_address, session.store.session.target.removeprefix(SCHEME).split(",")), None)
 
-    def __init__(self, session: Session, worker: int, tls: ssl.SSLContext) -> None:
-        self._session, self._turn, self._tls = session, worker, tls
+
+class Caller:
+    """One worker's connection. Workers are dealt to the nodes of the URL that the client would not avoid.
+
+    Each moves on when a call fails.
+    """
+
+    def __init__(self, session: Session, worker: int, tls: ssl.SSLContext, nodes: Nodes) -> None:
+        self._session, self._turn, self._tls, self._nodes = session, worker, tls, nodes
         self._client = session.store.session
         self._headers = f"Host: hedgerow\r\n{USER_AGENT}Authorization: Bearer {self._client.known_token()}"
         self._connection: _Connection | None = None
@@ -96,6 +107,8 @@ class Caller:
             self._connection.transport.abort()
 
     async def _post(self, name: str, body: bytes | memoryview) -> bytes | None:
+        if self._connection and self._connection.node.address in self._nodes.avoided():
+            self.close()
         if not self._connection or self._connection.transport.is_closing():
             async with asyncio.timeout(SILENCE_SECONDS):
                 self._connection = await self._dial()
@@ -103,10 +116,12 @@ class Caller:
         return await self._connection.ask([head.encode(), body])
 
     async def _dial(self) -> _Connection:
-        hosts = self._client.target.removeprefix(SCHEME).split(",")
-        node, loop = urlsplit(f"//{hosts[self._turn % len(hosts)].strip()}"), asyncio.get_running_loop()
-        host, port = node.hostname or "", node.port or DEFAULT_PORT
+        nodes, avoided = list(self._nodes.all.values()), self._nodes.avoided()
+        if (node := nodes[self._turn % len(nodes)]).address in avoided:
+            nodes = [it for it in nodes if it.address not in avoided]
+            node = nodes[self._turn % len(nodes)]
+        (host, port), loop = node.address, asyncio.get_running_loop()
         tls = self._tls if self._client.ca_file or not is_loopback(host) else None
-        transport, connection = await loop.create_connection(_Connection, host, port, ssl=tls)
+        transport, connection = await loop.create_connection(partial(_Connection, node), host, port, ssl=tls)
         connection.transport = transport
         return connection

@@ -266,3 +266,29 @@ def test_a_branch_s_first_write_goes_the_way_that_made_it_and_later_ones_take_tu
     for op_id in "abc":
         remote.send(messages.ImportRows("b", op_id=op_id), pa.table({"id": [op_id]}), 0)
     assert ports == [21, 21, 22, 23]
+
+
+def test_a_busy_node_gets_no_calls_for_a_while_and_keeps_its_connections(clock):
+    nodes, busy, *_ = nodes_at(1, 2, 3, 4)
+    connection = idle(nodes, busy)
+    busy.hear_busy()
+    assert nodes.choose(connection, False, None)[1] is not busy
+    to_busy, *rest = start_calls(nodes, 300)
+    assert to_busy == 0 and rest == [100] * 3
+    clock.now += 60
+    assert nodes.choose(None, False, None) == (connection, busy)
+
+
+@pytest.mark.parametrize("others", ["unknown", "down", "refusing", "busy"])
+def test_a_busy_node_keeps_a_caller_that_has_no_better_choice(clock, others):
+    nodes, busy, *rest = nodes_at(1, *([] if others == "unknown" else [2, 3, 4]))
+    connection = idle(nodes, busy)
+    busy.hear_busy()
+    for node in rest:
+        if others == "down":
+            nodes.note_failure(node, ConnectionError())
+        elif others == "refusing":
+            nodes.note_answer(node, 503)
+        else:
+            node.hear_busy()
+    assert nodes.choose(connection, False, None) == (connection, busy)

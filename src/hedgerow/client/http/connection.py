@@ -39,6 +39,8 @@ class Watch(Protocol):
 
     def hear_of_crowd(self) -> None: ...
 
+    def hear_busy(self) -> None: ...
+
     def is_missed(self) -> bool: ...
 
 
@@ -117,6 +119,8 @@ class Connection:
             self._check()
             self._input += self._await(lambda: _nonempty(self._socket.recv(heads.MAX_BYTES)))
         content, self.map_news = self._body(answer), answer.map
+        if answer.is_busy and self.watch:
+            self.watch.hear_busy()
         if not answer.keeps_alive:
             # A front that served the request is sending us on to another of its node, which is known to be well.
             self._is_sent_on = self.reusable = answer.status == HTTPStatus.OK

@@ -5,7 +5,7 @@ from http import HTTPStatus
 
 import httptools
 
-from hedgerow.api.hosts import CROWDED_HEADER, MAP_HEADER
+from hedgerow.api.hosts import BUSY_HEADER, CROWDED_HEADER, MAP_HEADER
 
 MAX_BYTES = 1 << 16
 _END = b"\r\n\r\n"
@@ -22,7 +22,7 @@ class Head:
     def __init__(self, text: bytes) -> None:
         self.size = len(text)
         self.body_size: int | None = None
-        self.keeps_alive = self.is_crowded = False
+        self.keeps_alive = self.is_crowded = self.is_busy = False
         self.map = b""
         self._parser = httptools.HttpResponseParser(self)
         try:
@@ -50,6 +50,8 @@ class Head:
             self.map = value
         elif name == CROWDED_HEADER:
             self.is_crowded = True
+        elif name == BUSY_HEADER:
+            self.is_busy = True
 
     def on_headers_complete(self) -> None:
         self.keeps_alive = self._parser.should_keep_alive()

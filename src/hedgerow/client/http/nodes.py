@@ -2,14 +2,15 @@
 
 A node that fails is *down* until it passes a check of its health, which no call waits for. Any other has a *cost*: the
 calls that it has from this process, times how slow it has lately been. A node that costs far more than most is passed
-over, and keeps its connections. `journal/no-stall.md` has the measurements.
+over, and keeps its connections. So is one that says it is *busy*, except by a caller whom another has just failed.
+`journal/no-stall.md` and `journal/sparing-the-leader.md` have the measurements.
 """
 
 import random
 import ssl
 import threading
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -28,6 +29,8 @@ _HASTE_SECONDS = 10.0
 """After one node has timed out, no other is left in haste for this long: two at once are more likely an overload."""
 _CROWD_SECONDS = 10.0
 """A node that says it is crowded is taken to be so for this long."""
+_BUSY_SECONDS = 20.0
+"""A node that says it is busy is avoided for this long."""
 _CHECK_SECONDS = 1.0
 _LONGEST_CHECK_SECONDS = 10.0
 _MAX_IDLE = 512
@@ -56,6 +59,7 @@ class Node:
     refused_at: float = -inf
     timed_out_at: float = -inf
     crowded_at: float = -inf
+    busy_until: float = -inf
     check_at: float = inf
     _heard_at: float = -inf
     _slowness: tuple[float, float] = 0.0, 0.0
@@ -69,6 +73,9 @@ class Node:
 
     def hear_of_crowd(self) -> None:
         self.crowded_at = monotonic()
+
+    def hear_busy(self) -> None:
+        self.busy_until = self.nodes.busy_until = monotonic() + _BUSY_SECONDS
 
     @property
     def is_crowded(self) -> bool:
@@ -95,8 +102,11 @@ class Node:
         return self._heard_at >= self.nodes.roll_at
 
     def cost(self) -> float:
-        has_refused = monotonic() - self.refused_at < _REFUSAL_SECONDS
-        return (len(self.calls) + 1) * exp(self.slowness) + _REFUSAL_COST * has_refused
+        return (len(self.calls) + 1) * exp(self.slowness) + _REFUSAL_COST * self.has_refused
+
+    @property
+    def has_refused(self) -> bool:
+        return monotonic() - self.refused_at < _REFUSAL_SECONDS
 
     @property
     def slowness(self) -> float:
@@ -123,6 +133,8 @@ class Nodes:
         """For each kind of request, the logarithm of the seconds that it takes."""
         self._timeout_factor = 1
         self.roll_at = -inf
+        self.busy_until = -inf
+        """The latest of any node's."""
 
     @property
     def silence_seconds(self) -> float:
@@ -138,12 +150,22 @@ class Nodes:
         if failed:
             node = self._cheapest(failed)
             return self._take([each for each in list(self._idle) if each.address == node.address]), node
-        connection = self._take([wanted] if wanted else []) or self._take(
-            list(self._idle)[:: -1 if newest else 1]
+        avoided = self.avoided()
+        connection = self._take([wanted] if wanted else [], avoided) or self._take(
+            list(self._idle)[:: -1 if newest else 1], avoided
         )
         if connection:
             return connection, self.all.get(connection.address) or Node(connection.address, self)
-        return None, self._cheapest(None)
+        return None, self._cheapest(None, avoided)
+
+    def avoided(self) -> Collection[Address]:
+        """The busy nodes, if the other nodes that serve this process outnumber them."""
+        if (now := monotonic()) >= self.busy_until:
+            return ()
+        up = [node for node in self.all.values() if not node.is_down]
+        busy = {node.address for node in up if now < node.busy_until}
+        others = sum(not (node.address in busy or node.has_refused) for node in up)
+        return busy if others > len(busy) else ()
 
     def _spares_checks(self) -> bool:
         """A check costs a handshake, which an overloaded cluster cannot afford. A lone caller needs only one node."""
@@ -225,9 +247,9 @@ class Nodes:
     def may_trust_any(self) -> bool:
         return any(node.is_trusted or not node.is_down for node in self.all.values())
 
-    def _cheapest(self, failed: Node | None) -> Node:
+    def _cheapest(self, failed: Node | None, avoided: Collection[Address] = ()) -> Node:
         nodes = list(self.all.values())
-        others = [node for node in nodes if node is not failed] or nodes
+        others = [node for node in nodes if node is not failed and node.address not in avoided] or nodes
         if up := [node for node in others if not node.is_down]:
             if failed and failed.is_down:
                 up = [node for node in up if node.is_present] or up
@@ -237,9 +259,11 @@ class Nodes:
         # The last to have failed is the likeliest to fail again.
         return random.choice(sorted(others, key=lambda node: node.failed_at)[:-1] or others)
 
-    def _take(self, connections: list[Connection]) -> Connection | None:
+    def _take(self, connections: list[Connection], avoided: Collection[Address] = ()) -> Connection | None:
         most_cost = 0.0
         for connection in connections:
+            if connection.address in avoided:
+                continue
             node = self.all.get(connection.address) or self._unchecked(connection.address)
             if not node.is_down and (cost := node.cost()) > 2 + _SPARE_COST:
                 most_cost = most_cost or self._most_cost()

@@ -115,7 +115,7 @@ class Exchange(asyncio.BufferedProtocol):
         self.is_gathered = self.is_large = False
         """See `Gathering`."""
         self.header = b""
-        """One more line for the head of the current answer."""
+        """More lines for the head of the current answer."""
         self._shown_bytes = 0
         self._is_interrupted = False
         self._answer = answer

@@ -28,6 +28,7 @@ from hedgerow.cluster.front import appetite
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import AT_FULL_COST, GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.front.appetite import Appetite
+from hedgerow.cluster.front.busy import BusyHint
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
@@ -115,6 +116,7 @@ class Front:
         self._refs = refs
         self._live = peers.live
         self._herald = Herald(peers.live)
+        self._busy = BusyHint(peers.live, refs) if refs else None
         self._cluster = cluster
         self._me = me
         self._secrets = Secrets(cluster.secrets)
@@ -253,6 +255,8 @@ class Front:
             self._metrics.count(
                 (name, "ok", visit.token, visit.release), ready - began, http.received_bytes, size
             )
+            if is_operation and self._busy:
+                http.header += self._busy.header(ready)
             if not self._gathering.keeps(http, is_operation, http.received_bytes, size):
                 http.keeps_alive = False
             if place and size > JOINED_BYTES:
