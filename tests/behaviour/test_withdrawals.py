@@ -15,7 +15,7 @@ def ids(store, ref):
 
 
 def withdrawn(store, ref):
-    request = questions.ListRemoved(store.snapshot(ref).id, withdrawn=True)
+    request = questions.FindWithdrawn(store.snapshot(ref).id)
     return "".join(store.session.fetch(request, pa.table({"id": list("abcx")}))["id"].to_pylist())
 
 

@@ -28,7 +28,7 @@ def test_each_has_the_digest_that_it_had(store):
 
 
 def test_a_removal_is_a_withdrawal_unless_only_a_revert_made_it(store):
-    request = questions.ListRemoved(store.snapshot("main").id, withdrawn=True)
+    request = questions.FindWithdrawn(store.snapshot("main").id)
     assert sorted(store.session.fetch(request, pa.table({"id": IDS}))["id"].to_pylist()) == WITHDRAWN
 
 

@@ -14,7 +14,7 @@ from hedgerow.api.outcomes import Failure
 from hedgerow.client.http.connection import Connection
 from hedgerow.enrich import protocol
 from hedgerow.filters import parse
-from hedgerow.service import changes, messages, questions, wire
+from hedgerow.service import changes, messages, old_requests, questions, wire
 
 ROUNDS = 400
 NUMBERS = [0, -1, 1, 2, 2**16, 2**31, 2**47, 2**48, 2**62, 2**63 - 1, 2**63, 2**64 - 1, -(2**63)]
@@ -79,7 +79,10 @@ def reads(node):
         (messages.CountMissing(head, "p", "k", pieces), None),
         (messages.SampleMissing(head, "p", "k", pieces), None),
         (messages.MissingAmong(head, "p", "k"), ids),
-        (questions.ListRemoved(head), ids),
+        (old_requests.ListRemoved(head), ids),
+        (questions.FindWithdrawn(head), ids),
+        (questions.PageRemoved(head), None),
+        (questions.PageDetached(head, first), None),
         (questions.TraceRemoved(head), ids),
         (questions.FindRecordings(head), pa.table({"hash": [1, 2]})),
         (questions.SubsetSources(head), None),
@@ -87,8 +90,8 @@ def reads(node):
         (questions.NamePayloads(head), ids),
         (questions.PastRows(head, ["text"]), ids),
         (questions.FindLeftOver(head, [0]), None),
-        (named := questions.NameCells(head, "p", "k", True), ids),
-        (questions.KeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),
+        (named := questions.NameShown(head, "p", "k", True), ids),
+        (questions.FindKeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),
         (questions.Tally(passes, [0]), None),
         (questions.GetParts(passes, [0]), None),
         (questions.Sift(head, 0, b"\xa0", columns), None),

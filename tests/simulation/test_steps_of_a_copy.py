@@ -32,7 +32,7 @@ class Copying(Story):
             positions = pa.table({"position": range(head.rows)})
             rows = await process.request(messages.Take(head.id, ["id", "p/k"]), positions)
             assert rows.to_pylist() == [{"id": id, "p/k": IDS.index(id)} for id in order]
-            listed = await process.request(questions.ListRemoved(head.id), pa.table({"id": IDS}))
+            listed = await process.request(questions.FindRemoved(head.id), pa.table({"id": IDS}))
             assert listed["id"].to_pylist() == removed
 
     async def worker(self, name):

@@ -15,13 +15,14 @@ from hedgerow.engine.reading import views
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
+from hedgerow.service import old_requests
 from hedgerow.service.screening import screen
 from hedgerow.values import Data
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)
 
-REQUESTS: dict[str, type[Request[Any]]] = {}
+REQUESTS: dict[str, type[Request[Any]]] = {kind.__name__: kind for kind in old_requests.KINDS}
 _handlers: dict[type[Request[Any]], tuple[Handler, tuple[int, ...]]] = {}
 """Each with the places of its parameters among those `_OFFERED`."""
 _OFFERED = "engine", "coordinator", "caller", "permit", "request", "data"
@@ -46,13 +47,15 @@ async def serve(
 ) -> tuple[Any, pa.Table | None]:
     """Every request comes this way, on a cluster and in a folder, so none escapes the rules of access."""
     permit = caller.admit(request)
-    function, wanted = _handlers[type(request)]
     if engine.role == records.RESTORING and not isinstance(request, Transfer):
         await filling.refuse(engine)
-    if data is None and _DATA in wanted:
-        raise InvalidInput(f"{type(request).__name__} needs Arrow data")
     if caller.barred:
         await screen(engine, caller, request)
+    if type(request) not in _handlers:
+        request = old_requests.converted(request, data)
+    function, wanted = _handlers[type(request)]
+    if data is None and _DATA in wanted:
+        raise InvalidInput(f"{type(request).__name__} needs Arrow data")
     offered = engine, coordinator, caller, permit, request, data
     try:
         viewed = views.note_views()

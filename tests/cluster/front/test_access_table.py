@@ -20,7 +20,18 @@ from hedgerow.enrich import protocol
 from hedgerow.filters import parse
 from hedgerow.format.links import Link
 from hedgerow.format.payloads import key_of
-from hedgerow.service import changes, handlers, links, messages, questions, registry, tokens, uploads, usage  # noqa: F401
+from hedgerow.service import (  # noqa: F401
+    changes,
+    handlers,
+    links,
+    messages,
+    old_requests,
+    questions,
+    registry,
+    tokens,
+    uploads,
+    usage,
+)
 from hedgerow.service.messages import Operation
 
 KINDS = {
@@ -304,7 +315,11 @@ READS = [
     messages.CountMissing("x", "p", "k", []),
     messages.SampleMissing("x", "p", "k", []),
     messages.MissingAmong("x", "p", "k"),
-    questions.ListRemoved("x"),
+    questions.FindRemoved("x"),
+    questions.FindWithdrawn("x"),
+    questions.NameWithdrawals("x"),
+    questions.PageRemoved("x"),
+    questions.PageDetached("x", "y"),
     questions.FindRecordings("x"),
     questions.TraceRemoved("x"),
     questions.SubsetSources("x"),
@@ -312,8 +327,12 @@ READS = [
     questions.NamePayloads("x"),
     questions.PastRows("x", ["text"]),
     questions.FindLeftOver("x", [0]),
-    questions.NameCells("x"),
-    questions.KeptOut("x"),
+    questions.NameShown("x"),
+    questions.NameValues("x"),
+    questions.NameDetaches("x"),
+    questions.FindRevised("x"),
+    questions.FindKeptOut("x"),
+    *(kind("x") for kind in old_requests.KINDS),
     questions.Tally(questions.Passes("x", b""), []),
     questions.GetParts(questions.Passes("x", b""), []),
     questions.Sift("x", 0, b"", ["id"]),

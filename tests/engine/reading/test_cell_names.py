@@ -4,21 +4,20 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.service.questions import KeptOut, NameCells
+from hedgerow.service.questions import FindKeptOut, FindRevised, NameShown
 
 IDS = [f"{number:02}" for number in range(40)]
 
 
 def named(branch, *key):
     at = branch.store.snapshot(branch.name)
-    return at.session.fetch(NameCells(at.id, *key, with_payloads=True), pa.table({"id": [*IDS, "unknown"]}))
+    return at.session.fetch(NameShown(at.id, *key, with_payloads=True), pa.table({"id": [*IDS, "unknown"]}))
 
 
 def kept_out(branch, names, *key):
     at = branch.store.snapshot(branch.name)
-    found, doubtful = (
-        at.session.fetch(KeptOut(at.id, *key), each)["id"].to_pylist() for each in (names, names.select([0]))
-    )
+    found = at.session.fetch(FindKeptOut(at.id, *key), names)["id"].to_pylist()
+    doubtful = at.session.fetch(FindRevised(at.id, *key), names.select([0]))["id"].to_pylist()
     assert set(found) <= set(doubtful) <= set(IDS[:30])
     return found
 

@@ -15,8 +15,8 @@ from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.request import Request
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.snapshot import Snapshot
+from hedgerow.service import questions
 from hedgerow.service.messages import Take
-from hedgerow.service.questions import KeptOut, ListRemoved, Locate, NameCells
 
 _PART_IDS = 1 << 15
 _IDS_WITH_ALL_KEYS = 1 << 11
@@ -61,7 +61,7 @@ NONE = Ids.of([])
 
 def read(snapshot: Snapshot, ids: Ids, columns: list[str]) -> Iterator[pa.Table]:
     """Those of these rows that it shows, in its order."""
-    located = [each["position"].to_numpy() for each in _answers(snapshot, Locate(snapshot.id), ids)]
+    located = [each["position"].to_numpy() for each in _answers(snapshot, questions.Locate(snapshot.id), ids)]
     if len(positions := np.sort(np.concatenate([np.zeros(0, np.int64), *located]))):
         source = Source(snapshot.session, snapshot.id, snapshot.count())
         yield from source.answers(Take(snapshot.id, columns), pa.table({"position": positions}))
@@ -73,44 +73,44 @@ def shown(snapshot: Snapshot, ids: Ids) -> Ids:
 
 def known(snapshot: Snapshot, ids: Ids) -> Ids:
     """Those that it shows or has removed."""
-    return shown(snapshot, ids) | Ids.of(_answers(snapshot, ListRemoved(snapshot.id), ids))
+    return shown(snapshot, ids) | Ids.of(_answers(snapshot, questions.FindRemoved(snapshot.id), ids))
 
 
 def removed(snapshot: Snapshot, or_revised: bool = False) -> Ids:
     """All that it has removed, be it by `remove` or by a revert."""
-    return _paged(snapshot, ListRemoved(snapshot.id, with_shown=or_revised))
+    return _paged(snapshot, questions.PageRemoved(snapshot.id, or_revised=or_revised))
 
 
 def detached_since(snapshot: Snapshot, other: Snapshot) -> Ids:
     """Those that may have a detach which another commit of its store lacks."""
-    return _paged(snapshot, ListRemoved(snapshot.id, detached_since=other.id))
+    return _paged(snapshot, questions.PageDetached(snapshot.id, other.id))
 
 
 def detaches(snapshot: Snapshot, ids: Ids) -> pa.Table:
     """For values that are gone: the "id", "payload" and "column", with each removal's name as the "content"."""
-    request = NameCells(snapshot.id, all_values=True, detaches=True)
+    request = questions.NameDetaches(snapshot.id)
     return pa.concat_tables(prefetch(partial(snapshot.session.fetch, request), ids.parts(_IDS_WITH_ALL_KEYS)))
 
 
 def withdrawn(snapshot: Snapshot, ids: Ids, or_restored: bool = False) -> Ids:
-    return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, with_shown=or_restored), ids))
+    return Ids.of(_answers(snapshot, questions.FindWithdrawn(snapshot.id, or_restored), ids))
 
 
 def withdrawals(snapshot: Snapshot, ids: Ids) -> pa.Table:
     """The "id" and "name" of each one that nobody has reverted."""
-    return pa.concat_tables(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True, named=True), ids))
+    return pa.concat_tables(_answers(snapshot, questions.NameWithdrawals(snapshot.id), ids))
 
 
 def revised(snapshot: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose rows, or values of a key, were ever removed or replaced."""
-    return Ids.of(_answers(snapshot, KeptOut(snapshot.id, *_owner(column)), ids))
+    return Ids.of(_answers(snapshot, questions.FindRevised(snapshot.id, *_owner(column)), ids))
 
 
 def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose row in the pin, or whose value of a key, is kept out by a removal in another commit."""
-    request = KeptOut(keeper.id, *_owner(column))
+    request = questions.FindKeptOut(keeper.id, *_owner(column))
     doubtful = revised(keeper, ids, column)
-    named = filter(len, _answers(pin, NameCells(pin.id, *_owner(column), True), doubtful))
+    named = filter(len, _answers(pin, questions.NameShown(pin.id, *_owner(column), True), doubtful))
     return Ids.of(keeper.session.fetch(request, each) for each in named)
 
 
@@ -120,15 +120,15 @@ def values_kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids) -> Iterator[tuple
     A value counts too if it was replaced, and what replaced it was detached.
     """
     for part in ids.parts(_IDS_WITH_ALL_KEYS):
-        named = pin.session.fetch(NameCells(pin.id, all_values=True), part)
+        named = pin.session.fetch(questions.NameValues(pin.id), part)
         for column in named["column"].unique().to_pylist():
             asked = named.filter(pc.field("column") == column).drop_columns("column")
-            yield column, keeper.session.fetch(KeptOut(keeper.id, *_owner(column), True), asked)
+            yield column, keeper.session.fetch(questions.FindKeptOut(keeper.id, *_owner(column), True), asked)
 
 
 def payloads_of(snapshot: Snapshot, ids: Ids) -> Iterator[pa.Table]:
     """The "id" of each row that it shows, and the name of its "payload"."""
-    request = NameCells(snapshot.id, with_payloads=True)
+    request = questions.NameShown(snapshot.id, with_payloads=True)
     return (snapshot.session.fetch(request, part) for part in ids.parts(_IDS_WITH_ALL_KEYS))
 
 
@@ -139,7 +139,7 @@ def compare(old: Snapshot, new: Snapshot, ids: Ids, column: str = "") -> tuple[I
     """
 
     def named(snapshot: Snapshot, part: pa.Table) -> pa.Table:
-        return snapshot.session.fetch(NameCells(snapshot.id, *_owner(column)), part)
+        return snapshot.session.fetch(questions.NameShown(snapshot.id, *_owner(column)), part)
 
     def sides(part: pa.Table) -> tuple[pa.Table, pa.Table]:
         before = named(old, part) if old.count(column or None) else None
@@ -157,16 +157,19 @@ def with_one_payload(one: Snapshot, other: Snapshot, ids: Ids) -> Ids:
     """Across stores: the rows that both show with the same payload, or with none."""
 
     def same(part: pa.Table) -> pa.Table:
-        named = (each.session.fetch(NameCells(each.id, with_payloads=True), part) for each in (one, other))
+        named = (
+            each.session.fetch(questions.NameShown(each.id, with_payloads=True), part)
+            for each in (one, other)
+        )
         a, b = (pa.table({"id": it["id"], "payload": it["payload"].fill_null(b"")}) for it in named)
         return a.join(b, ["id", "payload"], join_type="left semi", use_threads=False)
 
     return Ids.of(prefetch(same, ids.parts()))
 
 
-def _paged(snapshot: Snapshot, request: ListRemoved) -> Ids:
-    pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})
-    while page := snapshot.session.fetch(replace(request, after=after), none):
+def _paged(snapshot: Snapshot, request: questions.PageRemoved | questions.PageDetached) -> Ids:
+    pages, after = [], 0
+    while page := snapshot.session.fetch(replace(request, after=after)):
         pages.append(page)
         after = page["segment"][0].as_py()
     return Ids.of(pages)
