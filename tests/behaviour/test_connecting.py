@@ -104,7 +104,7 @@ def test_bad_certificates_refuse_a_call_only_if_no_node_is_left(tmp_path, monkey
                     pass
 
     monkeypatch.setattr(nodes, "SILENCE_SECONDS", 60)
-    monkeypatch.setattr(nodes, "HASTY_SECONDS", 60)
+    monkeypatch.setattr(nodes, "QUIET_SECONDS", 60)
     monkeypatch.setattr(nodes, "_CHECK_SECONDS", 600)
     with ExitStack() as stack:
         servers = [stack.enter_context(socketserver.TCPServer(("127.0.0.1", 0), Handler)) for _ in shown]

@@ -13,10 +13,11 @@ import pyarrow as pa
 from hedgerow.api.hosts import is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import USER_AGENT
+from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS, SILENCE_SECONDS
 from hedgerow.bench.cycle import Session
 from hedgerow.client.http.connection import parse_address
 from hedgerow.client.http.heads import Head
-from hedgerow.client.http.nodes import SILENCE_SECONDS, Node, Nodes
+from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.session import SCHEME
 from hedgerow.service import wire
 from hedgerow.service.messages import Operation
@@ -45,7 +46,7 @@ class _Connection(asyncio.Protocol):
 
     def _watch(self) -> None:
         """Like the client, it waits for as long as the node gives signs of life."""
-        borne = max(SILENCE_SECONDS, min(self._heard_at - self._asked_at, wire.LONGEST_SILENCE_SECONDS))
+        borne = max(SILENCE_SECONDS, min(self._heard_at - self._asked_at, LONGEST_SILENCE_SECONDS))
         self._timer = None
         if (
             left := self._heard_at + borne - monotonic()

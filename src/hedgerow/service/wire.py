@@ -20,8 +20,6 @@ from hedgerow.service import arrow_streams, light_columns
 from hedgerow.service.messages import Attach, ImportRows
 
 PATH = f"/v{PROTOCOL}/"
-LONGEST_SILENCE_SECONDS = 6.0
-"""A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 LENGTH_BYTES = 4
 _encode = msgspec.msgpack.Encoder().encode
 _LARGE_BUFFER_BYTES = 128 << 10

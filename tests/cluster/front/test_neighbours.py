@@ -149,7 +149,7 @@ def test_a_request_without_a_cost_of_its_own_gets_no_handler(base):
 @on_uvloop
 async def test_a_crowded_front_says_so_as_soon_as_a_request_comes(lab, monkeypatch):
     monkeypatch.setattr(server, "_CROWD", 1)
-    monkeypatch.setattr(server, "_LIFE_SECONDS", 3600)
+    monkeypatch.setattr(server, "LIFE_SECONDS", 3600)
     async with lab() as it:
         await it.ask("stuck", READ)
         await until(lambda: it.started)
@@ -302,7 +302,7 @@ class Trickle:
 @pytest.mark.parametrize("sent, data", [(uploads.PutPart("b"), PART), (READ, None)])
 @on_uvloop
 async def test_a_transfer_that_moves_outlasts_every_deadline(lab, monkeypatch, sent, data):
-    monkeypatch.setattr(server, "_LIFE_SECONDS", 0.02)
+    monkeypatch.setattr(server, "LIFE_SECONDS", 0.02)
     for limit in "STALLED_UPLOAD_SECONDS", "STALLED_ANSWER_SECONDS":
         monkeypatch.setattr(exchanges, limit, 1)
 

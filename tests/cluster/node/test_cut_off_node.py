@@ -51,7 +51,7 @@ class Waiting:
 
 @pytest.fixture(autouse=True)
 def quick_signs(monkeypatch):
-    monkeypatch.setattr(server, "_LIFE_SECONDS", 0.02)
+    monkeypatch.setattr(server, "LIFE_SECONDS", 0.02)
 
 
 @pytest.mark.parametrize("refuses", [False, True])

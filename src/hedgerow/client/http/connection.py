@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 
 from hedgerow.api.hosts import DEFAULT_PORT, WRITERS_PROTOCOL
 from hedgerow.api.release import USER_AGENT
+from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS, QUIET_SECONDS
 from hedgerow.client.http import heads
 from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.errors import InvalidInput
@@ -25,8 +26,6 @@ T = TypeVar("T", bytes, int)
 U = TypeVar("U")
 Address = tuple[str, int]
 
-HASTY_SECONDS = 0.4
-"""A node that its `Watch` misses is left after this much silence, which is two signs of life."""
 _MAX_BODY_BYTES = 16 << 30
 _SEND_BYTES = 1 << 20
 _JOINED_BYTES = 16 << 10
@@ -67,7 +66,7 @@ class Connection:
     def _dial(self) -> None:
         self._input, self._is_sent_on = b"", False
         try:
-            self._socket = socket.create_connection(self.address, HASTY_SECONDS)
+            self._socket = socket.create_connection(self.address, QUIET_SECONDS)
         except TimeoutError:
             self._socket = socket.create_connection(self.address, self._patience())
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -107,7 +106,7 @@ class Connection:
         self._deadline, self._allowed_seconds, self.progressed_at = deadline, deadline - self._began, None
         if self._is_sent_on:
             self._dial()
-        self._set_timeout(HASTY_SECONDS)
+        self._set_timeout(QUIET_SECONDS)
         if len(body) <= _JOINED_BYTES:
             self._upload(memoryview(head + body))
         else:
@@ -145,7 +144,7 @@ class Connection:
             try:
                 received = receive()
             except TimeoutError:
-                self._set_timeout(min(self._patience(), HASTY_SECONDS))
+                self._set_timeout(min(self._patience(), QUIET_SECONDS))
             else:
                 self._hear()
                 return received
@@ -157,12 +156,12 @@ class Connection:
 
     def _borne(self, least_seconds: float) -> float:
         """The silence to bear. The longer a call has run, the more there is to lose."""
-        return max(least_seconds, min(self._moved_at - self._began, wire.LONGEST_SILENCE_SECONDS))
+        return max(least_seconds, min(self._moved_at - self._began, LONGEST_SILENCE_SECONDS))
 
     def _patience(self) -> float:
         """The seconds of silence that are left. Raises `TimeoutError` if there are none."""
         self._check()
-        least = HASTY_SECONDS if self.watch and self.watch.is_missed() else self.silence_seconds
+        least = QUIET_SECONDS if self.watch and self.watch.is_missed() else self.silence_seconds
         if (left := self._moved_at + self._borne(least) - time.monotonic()) <= 0:
             raise TimeoutError("it fell silent")
         return left
@@ -180,7 +179,7 @@ class Connection:
                 if not self._final_head():
                     if not isinstance(error, TimeoutError):
                         raise
-                    self._set_timeout(min(self._patience(), HASTY_SECONDS))
+                    self._set_timeout(min(self._patience(), QUIET_SECONDS))
             if len(unsent) and self._final_head():  # A refusal can come before the end.
                 self.reusable = False
                 return

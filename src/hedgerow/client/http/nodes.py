@@ -19,12 +19,12 @@ from statistics import median_low
 from time import monotonic
 
 from hedgerow.api.hosts import MAP_HEADER, MapNews, is_loopback
-from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection, parse_address
+from hedgerow.api.timeouts import QUIET_SECONDS, SILENCE_SECONDS
+from hedgerow.client.http.connection import Address, Connection, parse_address
 
-SILENCE_SECONDS = 1.5
-"""How long a node may be silent. It grows with each timeout in a row, so that a crowd of clients backs off.
-One node that is missed is no sign of an overload, and does not count."""
 _MOST_TIMEOUT_FACTOR = 4
+"""The silence that a node is allowed grows with each timeout in a row, so that a crowd of clients backs off.
+One node that is missed is no sign of an overload, and does not count."""
 _HASTE_SECONDS = 10.0
 """After one node has timed out, no other is left in haste for this long: two at once are more likely an overload."""
 _CROWD_SECONDS = 10.0
@@ -88,7 +88,7 @@ class Node:
         """
         now, others = monotonic(), [node for node in self.nodes.all.values() if node is not self]
         up = [node for node in others if not node.is_down]
-        if now - self._heard_at < HASTY_SECONDS or self.is_crowded or not up:
+        if now - self._heard_at < QUIET_SECONDS or self.is_crowded or not up:
             return False
         if all(now - node.timed_out_at > _HASTE_SECONDS for node in others):
             return True

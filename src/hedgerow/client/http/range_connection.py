@@ -18,7 +18,7 @@ import aiofastnet
 
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import USER_AGENT
-from hedgerow.client.http.connection import HASTY_SECONDS
+from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS, QUIET_SECONDS
 from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.errors import InvalidInput
@@ -26,7 +26,7 @@ from hedgerow.service import wire
 from hedgerow.service.ranges import Misdirected, ReadRanges
 from hedgerow.util.ciphers import with_quicker_cipher
 
-_TICK_SECONDS = HASTY_SECONDS / 8
+_TICK_SECONDS = QUIET_SECONDS / 8
 _SCRATCH_BYTES = 16 << 10
 _MOST_MESSAGE_BYTES = 1 << 20
 
@@ -110,8 +110,8 @@ class RangeConnection(asyncio.BufferedProtocol):
         try:
             while not (await asyncio.wait([work], timeout=_TICK_SECONDS))[0]:
                 waited, silent = waited + _TICK_SECONDS, 0 if self._has_heard else silent + _TICK_SECONDS
-                least = HASTY_SECONDS if node.is_missed() else node.nodes.silence_seconds
-                if silent >= max(least, min(waited - silent, wire.LONGEST_SILENCE_SECONDS)):
+                least = QUIET_SECONDS if node.is_missed() else node.nodes.silence_seconds
+                if silent >= max(least, min(waited - silent, LONGEST_SILENCE_SECONDS)):
                     raise TimeoutError("it fell silent")
                 if silent > _TICK_SECONDS and is_late(silent):
                     raise Late

@@ -17,6 +17,7 @@ import pyarrow as pa
 
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
+from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.engine.coordination.helpers import Helper, Task
@@ -99,7 +100,7 @@ def send_to_front(
     tls = Secrets(cluster.secrets).client_context() if cluster.tls else None
     address, path = (node.host, node.ports["front"]), f"{wire.PATH}{type(request).__name__}?{query}"
     try:
-        with closing(Connection(address, tls, wire.LONGEST_SILENCE_SECONDS)) as connection:
+        with closing(Connection(address, tls, LONGEST_SILENCE_SECONDS)) as connection:
             status, answer = connection.post(path, token, wire.encode_request(request, data), math.inf)
     except OSError as error:
         raise Unavailable(f"{node.name}: {error}") from error

@@ -20,6 +20,7 @@ from hedgerow.api.costs import RequestClass
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import RELEASE
 from hedgerow.api.request import Request
+from hedgerow.api.timeouts import LIFE_SECONDS, LONGEST_SILENCE_SECONDS
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
@@ -74,8 +75,6 @@ _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 _OWN_TROUBLE = OSError, MemoryError, ImportError
 """A lack of descriptors or memory, or a failing disk, even in a late import. Another node may well succeed."""
 _NOT_PACED = nullcontext()
-_LIFE_SECONDS = 0.2
-"""Between signs of life. The first must come well within the client's `HASTY_SECONDS`."""
 _MAP_SECONDS = 0.5
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
@@ -214,15 +213,15 @@ class Front:
         """
         while self._working:
             is_crowded = self._is_crowded()
-            await asyncio.sleep(_LIFE_SECONDS / (2 if is_crowded else 4))
+            await asyncio.sleep(LIFE_SECONDS / (2 if is_crowded else 4))
             now = monotonic()
             oldest, _ = next(iter(self._working.values()), (now, now))
-            self._is_cut_off = now - oldest > _LIFE_SECONDS / 2 and self._reach.is_lost()
-            due = now - _LIFE_SECONDS
+            self._is_cut_off = now - oldest > LIFE_SECONDS / 2 and self._reach.is_lost()
+            due = now - LIFE_SECONDS
             for http, (began, told) in [each for each in self._working.items() if each[1][1] <= due]:
                 if self._is_cut_off and http.head.path != _STATUS_PATH:
                     continue
-                if not is_crowded or now - told >= min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3:
+                if not is_crowded or now - told >= min(told - began, LONGEST_SILENCE_SECONDS) / 3:
                     self._working[http] = began, now
                     http.show_life(is_crowded)
         self._is_showing_life = False
