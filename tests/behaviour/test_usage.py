@@ -1,13 +1,18 @@
 """Whose the disk is."""
 
+import asyncio
 import json
 import os
+from itertools import permutations
 
 import pytest
 from click.testing import CliRunner
 
 import hedgerow
 from hedgerow.cli import main as command
+from hedgerow.engine.branching import naming
+from hedgerow.engine.reading.shown_bytes import ShownBytes
+from hedgerow.folder.opening import open_folder
 
 MB = 1_000_000
 
@@ -31,7 +36,7 @@ def alone(tmp_path):
     return hedgerow.connect(tmp_path)
 
 
-def test_a_ref_counts_what_it_shows(alone):
+def test_a_ref_counts_what_it_shows(alone, tmp_path):
     (main := alone.create_branch("main")).import_rows(clips("abcdefghij"))
     main.attach("p", {"id": list("abcdefghij"), "k": [os.urandom(MB // 5) for _ in range(10)]})
     alone.pin("main", "all")
@@ -40,6 +45,16 @@ def test_a_ref_counts_what_it_shows(alone):
     alone.create_branch("bare", source="main").detach("p")
     main.remove(list("abcde"))
     assert in_mb(alone, "ref") == {"all": 3.0, "main": 1.5, "bare": 1.0, "two": 0.6, "empty": 0}
+
+    async def in_every_order():
+        """Each ref is measured by its difference from the last, and their order is that of their hashes."""
+        engine = await open_folder(tmp_path)
+        for order in permutations(await naming.list_refs(engine, "", with_state=False)):
+            shown = ShownBytes(engine)
+            assert {it.name: await shown.of(await engine.commits.version(it.head)) for it in order} == exact
+
+    exact = sizes(alone, "ref")
+    asyncio.run(in_every_order())
 
 
 def test_audio_counts_once_and_collected_garbage_not_at_all(alone):

@@ -160,9 +160,13 @@ class Version:
         return held
 
     async def leaves_apart(self, other: "Version") -> list[int]:
-        """In order, the leaves that it may not share with the other version."""
+        """In order, its own leaves that it may not share. A leaf that only the other has can be left out."""
         stored = await tree.differing_leaves(self.nodes, self.base.root, other.base.root)
         return sorted({*stored, *self._unstored_leaves(), *other._unstored_leaves()})
+
+    async def leaves_between(self, other: "Version") -> list[int]:
+        """In order, the leaves of either version that the other may not share."""
+        return sorted({*await self.leaves_apart(other), *await other.leaves_apart(self)})
 
     async def beyond(self, other: "Version") -> Difference:
         """The segments that are live here and not held just so by `other`, or that only this version has seen."""

@@ -89,7 +89,7 @@ class Earlier:
 
 async def _changed(engine: Engine, version: Version, other: Version, producers: frozenset[str]) -> I64 | None:
     """In order, the segments whose rows, or these producers' values for them, may differ between the two."""
-    if len({*await version.leaves_apart(other), *await other.leaves_apart(version)}) > _MOST_LEAVES:
+    if len(await version.leaves_between(other)) > _MOST_LEAVES:
         return None
     numbers, ours, theirs = np.concatenate([await version.beyond(other), await other.beyond(version)], axis=1)
     have_rows = (ours | theirs) & ROWS != 0

@@ -27,7 +27,7 @@ class ShownBytes:
     async def of(self, version: Version) -> int:
         """A row counts as its segment's mean. A value counts as its producer's, since some that are held are hidden."""
         if self._last:
-            apart = await version.leaves_apart(self._last)
+            apart = await version.leaves_between(self._last)
         else:
             apart = sorted(
                 {*await tree.differing_leaves(version.nodes, version.base.root, None), *version.tail_by_leaf}
