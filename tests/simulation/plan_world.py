@@ -59,9 +59,6 @@ class Wire:
         self._site, self._machine, self._protocol = site, machine, protocol
         self._process, self._is_open = machine.handlers, True
 
-    def get_extra_info(self, _):
-        return SimpleNamespace(setsockopt=lambda *_: None)
-
     def abort(self):
         self._is_open = False
 
@@ -136,6 +133,7 @@ class Site:
             (ranges, "time", SimpleNamespace(time=self.wall_time)),
             (ranges, "get_many", self._counted(ranges.get_many)),
             (range_connection, "aiofastnet", SimpleNamespace(create_connection=self._connect)),
+            (range_connection, "sockets", SimpleNamespace(connect=lambda host, _, start: start(host))),
             (holders, "reader_of", lambda _: reader),
             (holders, "_loop", lambda: world.loop),
             in_this_thread(asyncio, "run_coroutine_threadsafe", self._finished),
@@ -244,8 +242,8 @@ class Site:
     def _machine_at(self, host):
         return self.world.machines[host]
 
-    async def _connect(self, loop, make_protocol, host, port, **_):
-        await self.travel(machine := self._machine_at(host))
+    async def _connect(self, loop, make_protocol, sock, **_):
+        await self.travel(machine := self._machine_at(sock))
         if not machine.handlers:
             raise ConnectionRefusedError
         make_protocol().connection_made(Wire(self, machine, make_protocol()))

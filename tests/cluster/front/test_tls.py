@@ -16,7 +16,7 @@ import pytest
 import uvloop
 
 from hedgerow.client.http.connection import Connection
-from hedgerow.cluster.calls import listener, transports
+from hedgerow.cluster.calls import dialling, listener, transports
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.cluster.settings import secrets
@@ -151,12 +151,36 @@ def test_neither_end_of_a_connection_waits_to_fill_a_packet(keys, has_tls):
 
         with closing(Acceptor(Server, "127.0.0.1", 0, keys.server_context() if has_tls else None)) as port:
             tls = keys.client_context() if has_tls else None
-            dialled, _ = await transports.connect(
-                asyncio.Protocol, *port._socket.getsockname(), tls, "localhost"
+            dialled, _ = await dialling.dial(
+                asyncio.Protocol, "localhost", port._socket.getsockname()[1], tls
             )
             for end in (await accepted, dialled):
                 with closing(end):
                     assert end.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+
+    uvloop.run(main())
+
+
+def test_a_dial_that_is_cancelled_as_it_ends_leaves_the_socket_to_its_transport(keys):
+    async def main():
+        descriptors = []
+
+        class Cancelling(asyncio.Protocol):
+            def connection_made(self, transport):
+                made.append(transport)
+                dialled.cancel()
+
+        async def dial(port):
+            try:
+                await dialling.dial(Cancelling, "localhost", port, keys.client_context())
+            except asyncio.CancelledError:
+                descriptors.append(made[0].get_extra_info("socket").fileno())
+                made[0].abort()
+
+        with closing(Acceptor(asyncio.Protocol, "127.0.0.1", 0, keys.server_context())) as acceptor:
+            made, dialled = [], asyncio.create_task(dial(acceptor._socket.getsockname()[1]))
+            await dialled
+        assert len(descriptors) == 1 and descriptors[0] != -1
 
     uvloop.run(main())
 

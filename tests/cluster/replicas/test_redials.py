@@ -4,11 +4,12 @@ import asyncio
 from contextlib import suppress
 from types import SimpleNamespace
 
-from hedgerow.cluster.calls import dialling, link
+from hedgerow.cluster.calls import link
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import ECHO, Listener, _Caller
 from hedgerow.cluster.settings import secrets
 from hedgerow.errors import Unavailable
+from hedgerow.util import sockets
 
 
 class Network(asyncio.SelectorEventLoop):
@@ -31,9 +32,9 @@ class Network(asyncio.SelectorEventLoop):
     def start(self, name, id=None):
         self.listeners[name] = Listener(self._secret + (id or name), {}, {})
 
-    async def create_connection(self, make, host, port, **_):
+    async def create_connection(self, make, sock, **_):
         self.dials += 1
-        if host not in self.listeners:
+        if (host := sock) not in self.listeners:
             raise ConnectionRefusedError
         ends = make(), _Caller(self.listeners[host])
         for end, other in ends, ends[::-1]:
@@ -78,7 +79,8 @@ def on_network(test):
     def run(tmp_path, monkeypatch):
         with asyncio.Runner(loop_factory=lambda: Network(tmp_path)) as runner:
             monkeypatch.setattr(link, "monotonic", (network := runner.get_loop()).time)
-            monkeypatch.setattr(dialling, "addresses", lambda host: asyncio.sleep(0, [host]))
+            monkeypatch.setattr(sockets, "addresses", lambda host: asyncio.sleep(0, [host]))
+            monkeypatch.setattr(sockets, "_connected", lambda host, _: asyncio.sleep(0, host))
             try:
                 runner.run(test(network))
             finally:

@@ -5,11 +5,10 @@ Python's `ssl` would give 16 KiB a call, and hand over the interpreter lock for 
 """
 
 import asyncio
-import socket
 import ssl
 from collections import deque
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from http import HTTPStatus
 from time import monotonic
 from typing import Any, cast
@@ -24,6 +23,7 @@ from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
 from hedgerow.service.ranges import Misdirected, ReadRanges
+from hedgerow.util import sockets
 from hedgerow.util.ciphers import with_quicker_cipher
 
 _TICK_SECONDS = QUIET_SECONDS / 8
@@ -99,8 +99,10 @@ class RangeConnection(asyncio.BufferedProtocol):
 
     async def _dial(self) -> None:
         (host, port), tls, loop = self._node.address, _tls_of(self._node.nodes), asyncio.get_running_loop()
-        name = host if tls else None
-        await aiofastnet.create_connection(loop, lambda: self, host, port, ssl=tls, server_hostname=name)
+        start = partial(
+            aiofastnet.create_connection, loop, lambda: self, ssl=tls, server_hostname=host if tls else None
+        )
+        await sockets.connect(host, port, lambda connection: start(sock=connection))
 
     async def _wait(
         self, work: asyncio.Future[Any], deadline: float, is_late: Callable[[float], bool]
@@ -125,7 +127,6 @@ class RangeConnection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._fail(exc if isinstance(exc, ssl.SSLError) else ConnectionError("it closed the connection"))

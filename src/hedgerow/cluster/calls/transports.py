@@ -37,10 +37,11 @@ async def accept(make: Callable[[], P], connection: socket.socket, tls: ssl.SSLC
         await loop.connect_accepted_socket(make, connection, ssl=tls)
 
 
-async def connect(
-    make: Callable[[], P], address: str, port: int, tls: ssl.SSLContext | None, name: str
+async def start(
+    make: Callable[[], P], connection: socket.socket, tls: ssl.SSLContext | None, name: str
 ) -> tuple[asyncio.Transport, P]:
+    """The caller's end of a connection to the host of this name."""
     loop = asyncio.get_running_loop()
     if tls and IS_NATIVE:
-        return await aiofastnet.create_connection(loop, make, address, port, ssl=tls, server_hostname=name)
-    return await loop.create_connection(make, address, port, ssl=tls, server_hostname=name if tls else None)
+        return await aiofastnet.create_connection(loop, make, sock=connection, ssl=tls, server_hostname=name)
+    return await loop.create_connection(make, sock=connection, ssl=tls, server_hostname=name if tls else None)
