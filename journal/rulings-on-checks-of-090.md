@@ -140,3 +140,14 @@ With a token that lacked the right, it then asked for a restricted corpus by nam
 | --- | --- |
 | A restricted ref that had a clip stored could never merge a ref that linked to it. The refusal advised `link absorb`, and came again after that. | A link that is safely absorbed passes. |
 | A restricted branch that starts from an open one hides none of that one's commits, even once it is deleted, since all tokens see its head. `--reads ldc` also opens a later `ldc2/`. | The manual says so. |
+
+## A later reading
+
+Another model, which wrote none of the changes, read what had changed after the rulings above.
+
+| file | ruling |
+| --- | --- |
+| `simulation/replica_world.py`, `simulation/test_replicas.py`, `simulation/test_starvation.py` | As strict. |
+| `format/test_stored_names.py` | The three fields of lineage are exempt on purpose, so that reruns keep their identity. |
+| `client/reading/test_queries.py` | **Was looser:** it no longer bounded the bytes that a display moves for a small payload. A player now needs that clip, so the bound is back as one reading of it. |
+| The fix of `suppressed` in `engine/notes/known_reverts.py` | It found no wrong answer in it by reading. |

@@ -174,8 +174,10 @@ def test_a_snapshot_has_a_length_and_a_display(store, n, moved):
     assert not any(text in shown for text in ("<script>", "<b>", "<i>", "\u202e", "x" * 100))
     assert sum(moved) < 9999
     branch.import_rows({"id": ["<script>\u202e" + "y" * 900], "payload": [bytes(9999)], "<b>": [{"<i>": 1}]})
+    moved.clear()
     shown = store.snapshot(n.main)._repr_html_()
     assert shown.count("&lt;script&gt;") >= 2
+    assert shown.count("<audio") == 1 and sum(moved) < 2 * 9999  # Only the player's clip is read, and once.
     assert not any(text in shown for text in ("<script>", "<b>", "<i>", "\u202e", "y" * 100))
 
 
