@@ -29,6 +29,8 @@ from hedgerow.cluster import local
 
 ROWS = 10_000
 PATIENCE_SECONDS = 200
+LOADED_SECONDS = 10
+"""The cycles run so long before the fault, which leaves nearly the longest tail."""
 
 
 class Calls:
@@ -104,14 +106,16 @@ def start_cycles(rate, *options, env):
     words = [sys.executable, "-m", "hedgerow", "bench", *map(str, (*options, *own))]
     running = subprocess.Popen(words, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     next(line for line in running.stderr if "Warming up" in line)
-    time.sleep(6)
+    time.sleep(LOADED_SECONDS)
     return running
 
 
 def lose_power(folder, nodes):
     """Returns the emptied machines, which had the old op ids too. The others' files leave the page cache."""
     map = local.current_map(folder)
-    names = [map.machine(it).name for it in map.index[0].holders] + [it["name"] for it in nodes]
+    names = [map.machine(it).name for share in map.index for it in share.holders] + [
+        it["name"] for it in nodes
+    ]
     victims = [*dict.fromkeys(names)][: (len(nodes) - 1) // 2]
     for node in nodes:
         for process in (supervisor := psutil.Process(node["pid"]), *supervisor.children(recursive=True)):
@@ -175,7 +179,7 @@ def run_locally(folder, nodes, sizes, quiet_seconds, check, rate):
                 began, resumed = time.time(), pool.submit(calls.resumed)
                 command("cluster", "up", folder)
                 pauses = ", ".join(f"{kind} {at - began:.1f} s" for kind, at in resumed.result().items())
-            print(f"{rows:,} rows, {len(victims)} of {nodes} empty: {pauses}", flush=True)
+            print(f"{rows:,} rows, {len(victims)} of {nodes} empty, from {began:.2f}: {pauses}", flush=True)
             if cycles:
                 report = json.loads(cycles.communicate()[0])
                 print(

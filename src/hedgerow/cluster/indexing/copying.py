@@ -33,7 +33,7 @@ _SHARED_BYTES = 32 << 20
 """A holder that lacks so much shares the work with its `Fellows`."""
 _DEALING_SECONDS = 0.5
 _PRESSING_SECONDS = 15.0
-"""A holder holds up repair for this long at most, in all."""
+"""A holder holds up repair for this long at most while it opens runs, and as long again while it fills them."""
 _PAUSE_SECONDS, _PATIENCE_SECONDS = 1, 60
 """If no object can be read for this long, the runs with gaps are computed from the log."""
 
@@ -45,9 +45,11 @@ class Copier:
         self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
         self._downloads: list[Download] = []
         self._tries, self._faults = Counter[str](), Counter[str]()
-        self._lanes = Lanes()
+        self._lanes, self._now = Lanes(), asyncio.get_running_loop().time
         self._fellows = fellows
-        self._lacks_own_slots, self._pressing_seconds = False, _PRESSING_SECONDS
+        self._lacks_own_slots = False
+        self._pressing_seconds = {True: _PRESSING_SECONDS, False: _PRESSING_SECONDS}
+        """What is left of them, by whether it has runs to fill."""
         self._sharing: asyncio.Task[None] | None = None
         self._stops = self._copies = 0
         self._filling: list[asyncio.Task[None]] = []
@@ -61,24 +63,41 @@ class Copier:
             math.ceil((it.run.last + 1 - it.run.first) * it.missing_fraction) for it in self._downloads
         )
 
+    def missing_bytes(self) -> int:
+        return sum(math.ceil(it.stored.size_bytes * it.missing_fraction) for it in self._downloads)
+
     async def copy(self) -> None:
         """Whatever fails is left for another time, or to be read from the log."""
-        stops = self._stops
+        stops, began = self._stops, self._now()
         downloads = [Download(self._catalog, it, self._folder, self._lanes) for it in await self._wanted()]
         self._copies += 1
-        if sum(it.stored.size_bytes for it in downloads) >= _SHARED_BYTES and not self._sharing:
+        size_bytes, listed = sum(it.stored.size_bytes for it in downloads), self._now()
+        if size_bytes >= _SHARED_BYTES and not self._sharing:
             self._lacks_own_slots = True
-            self._sharing = spawn(self._share_the_work(max(extent_of(it.stored).last for it in downloads)))
+            last = max(extent_of(it.stored).last for it in downloads)
+            self._sharing = spawn(self._share_the_work(last, size_bytes))
         try:
             are_open = await map_limited(self._open, downloads)
             opened = [it for it, is_open in zip(downloads, are_open, strict=True) if is_open]
-            is_current = opened and stops == self._stops
+            is_current, opened_at = opened and stops == self._stops, self._now()
             others = await self._shard.adopt([it.run for it in opened]) if is_current else []
             for each in opened:
                 self._tries[each.stored.key] += 1
                 self._faults[each.stored.key] += 1  # Unless it is given up for this machine's own trouble.
                 each.is_spoilt |= each.run in others
             self._downloads += [it for it in opened if self._shard.uses(it.run)]
+            if is_current:
+                logger.info(
+                    "the index took %d stored runs, and is at segment %d: %.1f s to list them, %.1f to open them"
+                    " and %.1f to test them",
+                    *(
+                        len(opened),
+                        self._shard.position,
+                        listed - began,
+                        opened_at - listed,
+                        self._now() - opened_at,
+                    ),
+                )
         finally:
             self._copies -= 1
             for each in {*downloads} - {*self._downloads}:
@@ -122,13 +141,14 @@ class Copier:
                     await self._catalog.drop(run)
         return wanted
 
-    async def _share_the_work(self, last: int) -> None:
+    async def _share_the_work(self, last: int, size_bytes: int) -> None:
         """Until the holders together have one copy, and so answer at full speed, they have the links to themselves."""
         try:
             while self._downloads or self._copies:
-                await self._fellows.deal(last)
-                if self._lacks_own_slots and not self._fellows.has_whole_one and self._pressing_seconds > 0:
-                    self._pressing_seconds -= _DEALING_SECONDS
+                await self._fellows.deal(last, size_bytes)
+                is_urgent = self._lacks_own_slots and not self._fellows.has_whole_one
+                if is_urgent and self._pressing_seconds[is_filling := bool(self._downloads)] > 0:
+                    self._pressing_seconds[is_filling] -= _DEALING_SECONDS
                     spawn(self._fellows.hold_up_repair())
                 await asyncio.sleep(_DEALING_SECONDS)
         finally:
@@ -143,7 +163,7 @@ class Copier:
         return True
 
     async def _fill(self) -> None:
-        now = asyncio.get_running_loop().time
+        now = self._now
         read_at = now()
 
         async def take(own: Slots, rank: int, step: tuple[Download, int]) -> None:
@@ -167,7 +187,7 @@ class Copier:
                 self._shard.give_up(download.run)
 
         while downloads := list(self._downloads):
-            began, hot_seconds = now(), 0.0
+            began, seconds = now(), [0.0] * (OF_OTHERS + 2)
             # Files take turns, since each takes one write at a time.
             steps = [(it, part) for it in downloads for part in range(it.stored.part_count)]
             left = dict.fromkeys(sorted(steps, key=lambda it: it[1]))
@@ -177,12 +197,15 @@ class Copier:
                 rank = min(ranks[it][part] for it, part in left)
                 due = [(it, part) for it, part in left if ranks[it][part] == rank]
                 self._lacks_own_slots = rank < OF_OTHERS
-                await map_limited(partial(take, own, rank), due, _BACKGROUND_READS if rank else PARTS_AT_ONCE)
-                hot_seconds = hot_seconds if rank else now() - began
+                at_once, rank_began = PARTS_AT_ONCE if self._lacks_own_slots else _BACKGROUND_READS, now()
+                await map_limited(partial(take, own, rank), due, at_once)
+                seconds[rank] += now() - rank_began
             logger.info(
-                "the index copied %d runs of %.1f MB in %.1f s, and the tags of its own slots in the first %.1f",
+                "the index copied %d runs of %.1f MB in %.1f s: %.1f for its own slots' tags, %.1f for their entries"
+                " and %.1f for the rest. So far, searches have read %d scattered blocks, after surveys of %.1f s",
                 *(len(downloads), sum(it.stored.size_bytes for it in downloads) / 1e6),
-                *(now() - began, hot_seconds),
+                *(now() - began, *seconds[:OF_OTHERS], sum(seconds[OF_OTHERS:])),
+                *(self._lanes.scattered_blocks, self._lanes.survey_seconds),
             )
             for each in downloads:
                 self._downloads.remove(each)

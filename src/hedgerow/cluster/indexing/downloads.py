@@ -3,17 +3,18 @@
 import asyncio
 import os
 import weakref
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from itertools import pairwise
 from pathlib import Path
+from time import thread_time
 
 import numpy as np
 
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.errors import Unavailable
 from hedgerow.format import index_runs
-from hedgerow.format.claims import I64, Mask
+from hedgerow.format.claims import I64, Claims, Mask, Squeezed
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index.run import HEADER_BYTES, Damaged, Run, Sought
 from hedgerow.index.slots import Slots, members
@@ -30,6 +31,8 @@ _DENSE_FRACTION = 1 / 20
 """Once searches have needed so many of its blocks, a part is read whole. A span whose piece is lost costs k reads."""
 _READ_BLOCKS = 512
 """Scattered blocks are read together, up to this many."""
+_FEW_CLAIMS = 256
+"""A search for so few fetches its blocks by itself, and waits for no larger one."""
 PARTS_AT_ONCE, _SCATTERED_AT_ONCE = 8, 16
 
 
@@ -38,6 +41,7 @@ class Lanes:
 
     def __init__(self) -> None:
         self.parts, self.scattered = asyncio.Semaphore(PARTS_AT_ONCE), asyncio.Semaphore(_SCATTERED_AT_ONCE)
+        self.scattered_blocks, self.survey_seconds = 0, 0.0
 
 
 class Download:
@@ -53,6 +57,9 @@ class Download:
         """For each part that is to be read whole, the task that will write it."""
         self._scattering = asyncio.Lock()
         """Searches take turns, since a question that is asked again needs the same blocks."""
+        self._gathered: tuple[list[Sought], asyncio.Task[None]] | None = None
+        """The large searches that wait for their turn, and the task that will fetch for them all."""
+        self._turn = asyncio.Lock()
         self._file = -1
         self.is_spoilt = False
         """Whether the objects cannot give the run, though they are listed."""
@@ -110,8 +117,28 @@ class Download:
             self._scratch.unlink()
 
     async def _fetch_for(self, asked: Sequence[Sought]) -> None:
-        bits = index_runs.BLOCK_BITS
-        while len(needed := self.run.needed_blocks(asked, self._are_present, bits)):
+        """Large searches go together. Apart, each would survey the run, and find few parts worth reading whole."""
+
+        async def fetch_together(gathered: list[Sought]) -> None:
+            async with self._turn:
+                self._gathered = None
+                await self._fetch_needed(await asyncio.to_thread(_joined, gathered), in_thread=True)
+
+        if sum([it.size for it in asked]) <= _FEW_CLAIMS:
+            return await self._fetch_needed(asked, in_thread=False)
+        if not self._gathered:
+            self._gathered = (gathered := list[Sought]()), _shared(fetch_together(gathered))
+        self._gathered[0].extend(asked)
+        await asyncio.shield(self._gathered[1])
+
+    async def _fetch_needed(self, asked: Sequence[Sought], in_thread: bool) -> None:
+        def survey() -> I64:
+            began = thread_time()
+            needed = self.run.needed_blocks(asked, self._are_present, index_runs.BLOCK_BITS)
+            self._lanes.survey_seconds += thread_time() - began
+            return needed
+
+        while self.run.fetch and len(needed := await asyncio.to_thread(survey) if in_thread else survey()):
             try:
                 await self._fetch(needed)
             except OSError as error:
@@ -136,6 +163,7 @@ class Download:
     async def _read_scattered(self, blocks: I64) -> None:
         async with self._scattering, self._lanes.scattered:
             if len(absent := blocks[~self._are_present[blocks]]):
+                self._lanes.scattered_blocks += len(absent)
                 await self._read(_stretches(absent))
 
     def _start_part(self, part: int, turn: AbstractAsyncContextManager[None]) -> asyncio.Task[None]:
@@ -147,8 +175,7 @@ class Download:
                 del self._coming[part]
 
         if part not in self._coming:
-            self._coming[part] = spawn(read())
-            self._coming[part].add_done_callback(lambda it: it.cancelled() or it.exception())
+            self._coming[part] = _shared(read())
         return self._coming[part]
 
     async def _read(self, stretches: list[range]) -> None:
@@ -168,6 +195,19 @@ class Download:
         await asyncio.to_thread(write, found)
         for blocks in stretches:
             self._are_present[blocks.start : blocks.stop] = True
+
+
+def _shared(work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    """A task whose failure needs no notice, since all who waited for it may have left."""
+    (task := spawn(work)).add_done_callback(lambda it: it.cancelled() or it.exception())
+    return task
+
+
+def _joined(asked: Sequence[Sought]) -> list[Claims]:
+    """Those for ids, and those for values."""
+    plain = [it.claims() if isinstance(it, Squeezed) else it for it in asked]
+    kinds = ([it for it in plain if it.exact == exact] for exact in (True, False))
+    return [Claims.of_all(it) for it in kinds if it]
 
 
 def _blocks(start: int, stop: int) -> I64:

@@ -6,6 +6,7 @@ their agreeing.
 """
 
 import asyncio
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -16,7 +17,7 @@ from msgspec import Struct
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing.protocol import ARCHIVE, HELD, Addressed, archive_shares
+from hedgerow.cluster.indexing.protocol import ARCHIVE, Addressed, archive_shares
 from hedgerow.cluster.replicas.haste import MAKE_WAY
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, Claims, Matches, Squeezed
@@ -24,14 +25,25 @@ from hedgerow.index.run import Sought
 from hedgerow.index.shard import Shard, Written
 from hedgerow.index.slots import ALL, Slots, members
 from hedgerow.storage.hedging import first_answer
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import abandon, map_limited, spawn
 
 _Answers: TypeAlias = tuple[list[list[int] | None], list[Matches | None]]
 
 _NEARLY_ALL = 0.9
 _ASKING_SECONDS = 0.5
+_FAILED_SECONDS = 2
+"""A holder that fails a question is dealt nothing for so long."""
 _PATIENCE_SECONDS = 8
-"""After so long without the answer of the holder whose slots they are, this one fetches them too."""
+"""If the holder whose slots they are neither answers nor gets further for so long, this one fetches them too."""
+
+logger = logging.getLogger(__name__)
+
+
+class Progress(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    reached: int
+    """How far it can answer."""
+    missing_bytes: int
+    """Of the stored runs that it uses."""
 
 
 class _Claims(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -59,6 +71,7 @@ class Passed(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
 Returned: TypeAlias = tuple[list[list[int] | None], list[list[bytes] | None]]
 """Its answer, with the bytes of each column of the matches."""
 PASS_ON = Method[Passed, Returned]("index", "pass_on")
+PROGRESS = Method[Addressed, Progress]("index", "progress")
 
 
 class Fellows:
@@ -67,35 +80,67 @@ class Fellows:
         self.others: dict[str, Slots] = {}
         """By id, the slots that this holder leaves to the others."""
         self.has_whole_one = False
+        self._progress: dict[str, Progress] = {}
+        """By id, the last word of each that answers."""
+        self._failed_until: dict[str, float] = {}
 
     @property
     def own(self) -> Slots:
         return (self._share or ALL) & ~sum(self.others.values())
 
-    async def deal(self, last: int) -> None:
-        """Divide the slots among the holders that answer, or among those that have the log up to `last`, if any do."""
+    async def deal(self, last: int, size_bytes: int) -> None:
+        """Divide the slots among the holders that answer, or among the whole ones, if there are any.
 
-        async def position(id: str) -> int | None:
-            with suppress(Unavailable, TimeoutError):
+        The stored runs reach to the segment `last`, and have this size.
+        """
+
+        async def ask(id: str) -> None:
+            """A holder that is only slow keeps its slots, or all would fetch them just when the links are full."""
+            try:
                 async with asyncio.timeout(_ASKING_SECONDS):
-                    return (await HELD.call(self._peers, self._live.node(id), None)).get(self._share)
-            return None
+                    asked = Addressed(self._incarnation, self._share)
+                    self._progress[id] = await PROGRESS.call(self._peers, self._live.node(id), asked)
+            except TimeoutError:
+                self._progress.setdefault(id, Progress(0, 0))
+            except Unavailable:
+                self._progress.pop(id, None)
+
+        def is_whole(it: Progress) -> bool:
+            return it.reached >= _NEARLY_ALL * last and it.missing_bytes <= (1 - _NEARLY_ALL) * size_bytes
 
         me, shares = self._live.me.id, self._live.map.index
         shares = archive_shares(shares) if self._share == ARCHIVE else shares
         ids = [id for it in shares if it.slots == self._share for id in it.holders]
-        asked = [id for id in ids if id != me and not self._peers.is_avoided(self._live.node(id), "index")]
-        positions = {
-            id: it for id, it in zip(asked, await map_limited(position, asked), strict=True) if it is not None
-        }
-        whole = [id for id, it in positions.items() if it >= _NEARLY_ALL * last]
-        takers, slots = (
-            whole or [id for id in ids if id == me or id in positions],
-            members(self._share or ALL),
-        )
-        dealt = zip(takers, np.array_split(slots, max(len(takers), 1)), strict=False)
-        self.others = {id: sum(1 << it for it in own.tolist()) for id, own in dealt if id != me}
-        self.has_whole_one = bool(whole) or me not in ids
+        now = asyncio.get_running_loop().time()
+        asked = [id for id in ids if id != me and now >= self._failed_until.get(id, 0)]
+        await map_limited(ask, asked)
+        answering = [id for id in asked if id in self._progress]
+        whole = [id for id in answering if is_whole(self._progress[id])]
+        takers = whole or [id for id in ids if id == me or id in answering]
+        dealt = zip(takers, np.array_split(members(self._share or ALL), max(len(takers), 1)), strict=False)
+        others = {id: sum(1 << it for it in own.tolist()) for id, own in dealt if id != me}
+        if others != self.others:
+            names = ", ".join(self._live.node(id).name for id in takers)
+            logger.info(
+                "the index's share %08x is dealt among %s: %s",
+                self._share,
+                "the whole" if whole else "all",
+                names,
+            )
+        self.others, self.has_whole_one = others, bool(whole) or me not in ids
+
+    async def outwait(self, id: str, call: asyncio.Future[_Answers], upto: int) -> None:
+        """Until the call ends, or that holder gets no nearer to answering it."""
+        while True:
+            before = self._progress.get(id)
+            if (await asyncio.wait([call], timeout=_PATIENCE_SECONDS))[0] or not (
+                it := self._progress.get(id)
+            ):
+                return
+            if not before or (
+                it.missing_bytes >= before.missing_bytes and min(it.reached, upto) <= before.reached
+            ):
+                return
 
     async def hold_up_repair(self) -> None:
         """For a moment, on all machines."""
@@ -115,9 +160,9 @@ class Fellows:
             list(map(_Claims.of, probes)),
         )
         try:
-            met, found = await PASS_ON.call(self._peers, node := self._live.node(id), asked)
+            met, found = await PASS_ON.call(self._peers, self._live.node(id), asked)
         except Unavailable:
-            self._peers.avoid(node, "index")
+            self._failed_until[id] = asyncio.get_running_loop().time() + _FAILED_SECONDS
             raise
         return met, [None if it is None else _matches(it) for it in found]
 
@@ -145,8 +190,7 @@ class SharingShard(Shard):
                 [written[at]._replace(claims=claims[at].take(it)) for at, it in of_written.items()],
                 [probes[at].take(it) for at, it in of_probes.items()],
             )
-            tries = [partial(self._fellows.pass_on, id, *asked)] if id else []
-            rivals, matches = await first_answer([*tries, partial(alone, *asked)], _PATIENCE_SECONDS)
+            rivals, matches = await (self._ask_other(id, *asked) if id else alone(*asked))
             for at, numbers in zip(of_written, rivals, strict=True):
                 met[at].append(numbers)
             for (at, places), it in zip(of_probes.items(), matches, strict=True):
@@ -157,6 +201,16 @@ class SharingShard(Shard):
             [None if None in each else sorted({n for it in each for n in it or ()}) for each in met],
             [Matches.join([it for it in each if it]) if all(each) else None for each in found],
         )
+
+    async def _ask_other(
+        self, id: str, upto: int, written: Sequence[Written], probes: Sequence[Claims]
+    ) -> _Answers:
+        call = spawn(self._fellows.pass_on(id, upto, written, probes))
+        try:
+            await self._fellows.outwait(id, call, upto)
+            return await first_answer([lambda: call, partial(super().answer, upto, written, probes)], 0)
+        finally:
+            abandon([call])
 
     async def answer_passed(self, asked: Passed) -> Returned:
         """It passes nothing further."""

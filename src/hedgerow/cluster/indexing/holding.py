@@ -8,7 +8,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import answering, folders
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.copying import Copier
-from hedgerow.cluster.indexing.fellows import Fellows, Passed, Returned, SharingShard
+from hedgerow.cluster.indexing.fellows import Fellows, Passed, Progress, Returned, SharingShard
 from hedgerow.cluster.indexing.hearing import HearingFeed
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.protocol import ARCHIVE
@@ -22,7 +22,6 @@ _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 1
 _COPY_SECONDS = 1
 """A shard that is behind looks for stored runs this often."""
-_STARTING_SECONDS = 2
 _NEAR_SEGMENTS = 1024
 """A shard that hears of writes, and lacks no more than this, looks for none."""
 
@@ -67,14 +66,12 @@ class Holding:
         """How far it has the log in its own files and memory. It may answer for more, but slowly."""
         return max(self.shard.position - self._copier.missing_segments(), 0)
 
+    def progress(self) -> Progress:
+        return Progress(self.shard.position, self._copier.missing_bytes())
+
     async def answer_passed(self, asked: Passed) -> Returned:
-        """It may have started a moment after the holder that asks."""
+        """It may be behind the holder that asks, which decides how long to wait."""
         self.feed.hurry(asked.upto)
-        try:
-            async with asyncio.timeout(_STARTING_SECONDS):
-                await self.shard.reach(asked.upto)
-        except TimeoutError:
-            raise Unavailable("the index is catching up") from None
         return await self.shard.answer_passed(asked)
 
     async def drop(self) -> None:
@@ -90,7 +87,8 @@ class Holding:
 
     async def follow(self) -> None:
         """Keep up with the log between questions, so that the shard can take over from another zone's at once."""
-        warming = None
+        warming, began, is_starting = None, self._now(), True
+        logger.info("the index holds the share %08x", self._slots)
         try:
             while True:
                 before = self.shard.position
@@ -102,6 +100,14 @@ class Holding:
                 else:
                     warming = warming or spawn(self.shard.warm())
                 is_level = self.feed.is_live and self.shard.position >= self.feed.wanted
+                if is_starting and self.feed.is_live:
+                    is_starting, seconds = False, self._now() - began
+                    logger.info(
+                        "the index's share %08x is at the log's end, segment %d, after %.1f s",
+                        self._slots,
+                        self.shard.position,
+                        seconds,
+                    )
                 if (taken := self.shard.position - before) < 128 and is_level:
                     await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
                 elif taken <= 0:

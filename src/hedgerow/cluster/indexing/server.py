@@ -16,7 +16,7 @@ from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import archive, folders, health, protocol
 from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.catalog import Catalog
-from hedgerow.cluster.indexing.fellows import PASS_ON, Fellows, Passed, Returned
+from hedgerow.cluster.indexing.fellows import PASS_ON, PROGRESS, Fellows, Passed, Progress, Returned
 from hedgerow.cluster.indexing.helping import Helpers
 from hedgerow.cluster.indexing.holding import Holding
 from hedgerow.cluster.indexing.protocol import ARCHIVE, Addressed, Announcement
@@ -49,6 +49,7 @@ class ShardServer:
             **protocol.ASK.served_by(partial(self._answer, Answerer.answer)),
             **protocol.CROWD.served_by(partial(self._answer, Answerer.crowd)),
             **PASS_ON.served_by(self._answer_passed),
+            **PROGRESS.served_by(self._progress),
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(lambda _: self._least(Holding.watch)),
@@ -112,6 +113,9 @@ class ShardServer:
     async def _answer_passed(self, asked: Passed) -> Returned:
         await self._live.confirm(asked.voters_term)
         return await self._holding(asked).answer_passed(asked)
+
+    async def _progress(self, asked: Addressed) -> Progress:
+        return self._holding(asked).progress()
 
     def _holding(self, asked: Addressed) -> Holding:
         if asked.incarnation != self._incarnation:
