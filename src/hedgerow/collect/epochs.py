@@ -49,6 +49,15 @@ async def open_next(
 
 async def close_before(refs: Refs, epoch: int) -> bool:
     """Close the epochs before this one, oldest first, as far as leases allow. Returns whether all are closed."""
+    limit = await oldest_leased(refs, epoch)
+    await _drop_abandoned_notices(refs)
+    closing = [number for number in await keys.suffixes(refs, records.OPEN) if int(number) < limit]
+    await keys.delete_paced(refs, (records.OPEN + number for number in closing))
+    return limit == epoch
+
+
+async def oldest_leased(refs: Refs, epoch: int) -> int:
+    """The oldest epoch before this one that a living lease keeps open, or else this one. Lapsed leases are deleted."""
     leases = await keys.suffixes(refs, records.LEASE)
 
     async def allowed_by(name: str) -> int:
@@ -57,11 +66,7 @@ async def close_before(refs: Refs, epoch: int) -> bool:
             await refs.commit({key: leases[name].revision}, {key: None})
         return wanted if wanted < epoch and (await refs.get(key))[0] else epoch
 
-    limit = min([epoch, *await map_limited(allowed_by, leases, 256)])
-    await _drop_abandoned_notices(refs)
-    closing = [number for number in await keys.suffixes(refs, records.OPEN) if int(number) < limit]
-    await keys.delete_paced(refs, (records.OPEN + number for number in closing))
-    return limit == epoch
+    return min([epoch, *await map_limited(allowed_by, leases, 256)])
 
 
 async def _drop_abandoned_notices(refs: Refs) -> None:

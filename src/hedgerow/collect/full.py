@@ -44,7 +44,7 @@ from hedgerow.storage.copies import misses
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import BULK_KEYS, Entry, prefix_end
 from hedgerow.storage.reserve import using_reserve
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import abandon, map_limited, spawn
 
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
@@ -116,7 +116,7 @@ async def _collect_unless_running(
     plain: Engine, running: Entry | None, lease: Entry | None
 ) -> Collected | None:
     engine = with_retries(plain)
-    if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease):
+    if running and lease and not await _has_died(engine, lease):
         return None
     await engine.verify_refs()
     stage = running.value if running and await _any_condemned(engine) else UNDECIDED
@@ -125,6 +125,17 @@ async def _collect_unless_running(
         taken = await keys.swap(engine.refs, guards, {keys.FULL: stage, keys.FULL_LEASE: b""})
         return await _Collection(plain, {keys.FULL: taken}).run(withdraw=stage == UNDECIDED)
     return None
+
+
+async def _has_died(engine: Engine, lease: Entry) -> bool:
+    """Whether a collection's lease lapses. Its process's other leases are watched meanwhile, and not afterwards."""
+    others = spawn(epochs.oldest_leased(engine.refs, (await epochs.current(engine.refs)).epoch + 1))
+    try:
+        if has_died := await has_lapsed(engine.refs, keys.FULL_LEASE, lease):
+            await others
+        return has_died
+    finally:
+        abandon([others])
 
 
 async def _any_condemned(engine: Engine) -> bool:

@@ -6,7 +6,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeAlias
 
@@ -46,6 +46,9 @@ ROUND_KEYS = 30_000
 _KEYS_A_WRITE = 4
 _MOST_HURRY = 6
 TAKEOVER_ROUNDS = 3
+"""Another takes over from a collector that has finished no round in so many intervals."""
+SILENT_CALLS, _CALLING_SECONDS = 5, 1
+"""It does so at once if that collector's machine has left so many calls in a row unanswered, at one a second."""
 _RECHECK_AGES = (2, 16)
 """An epoch is searched for strays when it is this many epochs old. Later, a patrol comes by."""
 _MERGE_RECORDS_EACH_ROUND = BULK_KEYS
@@ -83,12 +86,21 @@ class Collector:
         self._has_begun = asyncio.Event()
         self._first_chores: list[asyncio.Task[None]] = []
 
-    async def run(self, rank: int = 0, wanted: Callable[[], bool] = lambda: True) -> None:
-        """Run a round at each interval while it is our turn. Of several, the lowest rank takes over first."""
+    async def run(
+        self,
+        rank: int = 0,
+        wanted: Callable[[], bool] = lambda: True,
+        answers: Callable[[str], Awaitable[bool]] | None = None,
+    ) -> None:
+        """Run a round at each interval while it is our turn. Of several, the lowest rank takes over first.
+
+        `answers` calls the machine of the collector with some name.
+        """
         clock = asyncio.get_running_loop().time
         timeout = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
         seen, seen_at, leading = 0, clock(), rank == 0
         has_failed, self._is_running = False, True
+        turn, silent, hasty_from = Turn(), "", clock()
         while wanted() and not self._engine.role:
             began = clock()
             with _logging_failure():
@@ -97,9 +109,11 @@ class Collector:
                     seen, seen_at = revision, clock()
                 waited = max(clock() - seen_at, await self._now() - turn.time if revision else 0)
                 leading = turn.collector == self._name if revision else rank == 0
+                if is_abandoned := bool(silent) and turn.collector == silent:
+                    hasty_from = clock() + timeout  # Two that cannot call each other must not trade the turn.
                 if not revision and leading:
                     await self._take_turn(revision)
-                elif leading or waited > timeout:
+                elif leading or is_abandoned or waited > timeout:
                     since, has_failed = turn.time if leading and has_failed else None, True
                     with _logging_failure():
                         await self.round(revision, since)
@@ -113,12 +127,30 @@ class Collector:
                 ]
                 self._has_begun.set()
             interval = self._interval if leading else self._round_seconds
-            await self._rest(max(interval / _MOST_HURRY, began + interval - clock()), leading)
+            seconds, silent = max(interval / _MOST_HURRY, began + interval - clock()), ""
+            if leading or not answers or clock() < hasty_from:
+                await self._rest(seconds, leading)
+            else:
+                silent = await self._watch(turn.collector, answers, SILENT_CALLS + rank // 2, seconds)
 
     async def finish_first_turn(self) -> None:
         """Wait for what `run` does at once if it finds the turn free: a round, parking, and any full collection."""
         await self._has_begun.wait()
         await asyncio.gather(*self._first_chores)
+
+    async def _watch(
+        self, name: str, answers: Callable[[str], Awaitable[bool]], calls: int, seconds: float
+    ) -> str:
+        """Rest. It ends early, with the name, once that collector has left so many calls in a row unanswered."""
+        clock, missed = asyncio.get_running_loop().time, 0
+        until = clock() + seconds
+        while missed < calls:
+            if not missed and (not name or clock() + _CALLING_SECONDS > until):
+                await asyncio.sleep(until - clock())
+                return ""
+            has_answered, _ = await asyncio.gather(answers(name), asyncio.sleep(_CALLING_SECONDS))
+            missed = 0 if has_answered else missed + 1
+        return name
 
     async def _rest(self, seconds: float, is_watchful: bool) -> None:
         """A sudden load cuts a watchful rest short, since one long round makes the next ones longer."""

@@ -8,6 +8,7 @@ import resource
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from typing import cast
@@ -16,7 +17,7 @@ import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a reque
 import uvloop
 
 from hedgerow.cluster.calls.peers import Peers, candidates
-from hedgerow.cluster.calls.serving import serve
+from hedgerow.cluster.calls.serving import ECHO, serve
 from hedgerow.cluster.calls.traffic import count_apart
 from hedgerow.cluster.front.clock import Clock, clock_handlers
 from hedgerow.cluster.front.delegates import FrontDelegates
@@ -61,6 +62,7 @@ from hedgerow.cluster.worker.huge_pages import regain_huge_pages_once_busy
 from hedgerow.collect import published
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
+from hedgerow.engine.coordination.lease import release_all
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import RECALL_SECONDS
 from hedgerow.engine.data.segment_log import Log
@@ -105,6 +107,7 @@ async def run_front(
     engine.commits.packs.move_seconds = MOVE_SECONDS
     engine.recall.seconds = RECALL_SECONDS
     refs.calls_in_rounds = True
+    _before_stopping(release_all)
     front.start(engine)
 
 
@@ -145,8 +148,7 @@ async def run_home(
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
     handlers |= {**home_handlers(cluster, me), **Prober(cluster, me, peers, objects).handlers()}
     await serve(cluster, me, "home", handlers, prompts=queues.prompts())
-    stop = cache(lambda: spawn(_stop_after(runs.hand_over())))  # Its group and its supervisor both signal it.
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop)
+    _before_stopping(runs.hand_over)
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects, refs)
@@ -164,6 +166,11 @@ async def run_home(
         return (await ask_status(peers, me)).segments
 
     await asyncio.gather(runs.sweep(), steward.run(), Warden(peers, lambda: refs.leader == me, logged).run())
+
+
+def _before_stopping(handover: Callable[[], Awaitable[None]]) -> None:
+    stop = cache(lambda: spawn(_stop_after(handover())))  # Its group and its supervisor both signal it.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop)
 
 
 async def _stop_after(handover: Awaitable[None]) -> None:
@@ -205,6 +212,7 @@ async def run_keeper(
         nonlocal engine
         opened = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
         opened = engine = replace(opened, now=Clock.of(peers).now)
+        _before_stopping(release_all)
         if not opened.role:  # The process starts again when the restore ends.
             await asyncio.gather(
                 live.run_with(rank, partial(maintain, opened)),
@@ -222,10 +230,18 @@ async def run_keeper(
         # Before an epoch passes, which would hide that the refs have gone back in time.
         await when_available(partial(stamp, engine.refs, engine.objects, engine.store))
         await asyncio.gather(
-            Collector(engine, name=me.id).run(rank),
+            Collector(engine, name=me.id).run(rank, answers=answers),
             meter(engine, rank),
             stamp_forever(len(live.nodes), engine, rank),
         )
+
+    async def answers(id: str) -> bool:
+        """A keeper has no listener. While its machine lives, it is started again and keeps its turn."""
+        with suppress(Unavailable):
+            if node := live.nodes.get(id):
+                await peers.call(node, "home", ECHO, b"")
+                return True
+        return False
 
     def slack(producer: str) -> int:
         """A producer's first node bundles its values, and the second steps in if they pile up."""

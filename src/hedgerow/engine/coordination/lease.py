@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from weakref import WeakSet
 
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -16,6 +17,9 @@ SILENCE_SECONDS = 1.5 * SLOW_SECONDS
 """A lease that stands still for this long is no longer waited for."""
 LAPSE_SECONDS = 10.0
 _WATCH_SECONDS = 0.1
+
+_written: WeakSet["Lease"] = WeakSet()
+"""This process's leases whose keys may exist."""
 
 
 class Lease:
@@ -48,6 +52,7 @@ class Lease:
     async def _delete_after(self, writing: asyncio.Task[None]) -> None:
         await writing
         await self._write(None)
+        _written.discard(self)
 
     def cover(self, epoch: int) -> None:
         """Note the epoch of an attempt. A retry in a later one takes the lease at once, so it cannot starve."""
@@ -66,12 +71,18 @@ class Lease:
 
     def _renew(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(SLOW_SECONDS, self._renew)
+        _written.add(self)
         if self._writing is None or self._writing.done():
             self._writing = spawn(self._write(records.encode(self._epoch)))
 
     async def _write(self, value: bytes | None) -> None:
         with suppress(Unavailable):
             await self._refs.commit(self._guards(), {self.key: value})
+
+
+async def release_all() -> None:
+    """For a process that is about to end, so that nobody waits for its leases to lapse."""
+    await asyncio.gather(*[it.release() for it in _written])
 
 
 async def watch(refs: Refs, key: str, seen: Entry, seconds: float, every_seconds: float) -> Entry | None:
