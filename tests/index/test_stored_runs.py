@@ -3,10 +3,11 @@
 import asyncio
 import random
 import shutil
+from collections import Counter
 from contextlib import nullcontext
 
 import pytest
-from index_world import simulator
+from index_world import Remote, simulator
 
 from hedgerow.cluster.indexing import copying, downloads, fellows, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
@@ -212,6 +213,70 @@ def test_repair_is_held_up_only_until_a_share_has_one_copy_again(simulate, monke
         asked = network.sent["make_way"]
         await asyncio.sleep(60)
         assert network.sent["make_way"] == asked and bool(asked) == (emptied == 3)
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("trouble", ["long tail", "slow to answer"])
+def test_emptied_holders_keep_their_thirds_and_hold_up_repair(simulate, monkeypatch, trouble):
+    async def story(network):
+        await fill(network, 100, rows=100)
+        if trouble == "long tail":
+            monkeypatch.setattr(storing, "LEAST_SEGMENTS", 1000)
+            await fill(network, 300)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+        hang_the_background(monkeypatch)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(2)
+        if trouble == "slow to answer":
+            network.delays |= dict.fromkeys(holders, 2)
+        await asyncio.sleep(6)
+        assert {network.holding(it).shard.position for it in holders} == {len(network.log)}
+        own = [network.holding(it)._copier._fellows.own for it in holders]
+        assert all(own) and sum(own) == network.map.index[0].slots
+        network.sent.clear()
+        await asyncio.sleep(3)
+        assert network.sent["make_way"]
+
+    simulate(story)
+
+
+def test_a_holder_waits_for_another_while_that_gets_further(simulate, monkeypatch):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+        hang_the_background(monkeypatch)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(2)
+        slow = network.holding(holders[1])._copier
+        slow._lanes.parts = asyncio.Semaphore(1)
+        for download in slow._downloads:
+            download._catalog = download._catalog._replace(objects=Remote(network.shelf.objects, 0))
+            download._catalog.objects.seconds = 3
+        await network.write(network.front(), list(range(3000)))
+        assert network.slowest > 2 * fellows._PATIENCE_SECONDS
+
+    simulate(story)
+
+
+def test_large_searches_that_wait_are_surveyed_together(simulate, monkeypatch):
+    async def story(network):
+        def count(run, *arguments, real=Run.needed_blocks):
+            surveys[run] += 1
+            return real(run, *arguments)
+
+        await fill(network, 200, rows=100)
+        hang_the_background(monkeypatch)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(holders[0])
+        await asyncio.sleep(2)
+        network.shelf.catalog.objects.seconds, surveys = 0.1, Counter()
+        monkeypatch.setattr(Run, "needed_blocks", count)
+        writes = [network.random.sample(range(20_000), 2000) for _ in range(30)]
+        await asyncio.gather(*(network.write(network.front(), it) for it in writes))
+        assert 0 < max(surveys.values()) < len(writes) / 2
 
     simulate(story)
 
