@@ -8,7 +8,6 @@ import resource
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
-from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from typing import cast
