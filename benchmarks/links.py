@@ -21,9 +21,8 @@ from obstore.store import S3Store
 
 import hedgerow
 from hedgerow.client.admin import links
-from hedgerow.client.links.buckets import Bucket
 from hedgerow.client.links.fetching import READS_AT_ONCE
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Bucket, Retries
 from hedgerow.corpus import import_corpus
 
 sys.path.append(str(Path(__file__).parents[1] / "tests/storage"))
@@ -69,7 +68,7 @@ def main(folder: Path, clips: int, seconds: float, as_tars: bool) -> None:
             f"AWS_{k.upper()}": v for k, v in (keys | {"endpoint_url_s3": server.endpoint}).items()
         }
         groups = pool.map(lambda group: fill(bucket, group, seconds, as_tars), range(clips // CLIPS_A_GROUP))
-        spans, own = [span for group in groups for span in group], Bucket("samples", Patience(60))
+        spans, own = [span for group in groups for span in group], Bucket("samples", Retries(60))
         total = sum(size for *_, size in spans)
 
         def link() -> int:

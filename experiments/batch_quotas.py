@@ -12,7 +12,7 @@ import pyarrow as pa
 from hedgerow import Snapshot
 from hedgerow.client.batching.mixture import Mixture
 from hedgerow.client.batching.plan import ByDuration
-from hedgerow.ordering.permutations import _mix
+from hedgerow.ordering.stream import _mix
 
 ROWS, WINDOWS = 800_000_000, 1000
 

@@ -40,7 +40,7 @@ def _land_guarded(self, proposal):
 ClusterCommitter.land = _land_guarded
 '''
 _REQUEST = f'''
-from hedgerow.api.costs import Cost
+from hedgerow.api.request import Cost
 from hedgerow.api.request import Request
 from hedgerow.service.registry import handler
 

@@ -9,8 +9,8 @@ import pytest
 from test_backup import objects, state, store  # noqa: F401
 
 import hedgerow
-from hedgerow.backup import checked, passes
-from hedgerow.backup.checked import CheckedObjects
+from hedgerow.backup import destination, passes
+from hedgerow.backup.destination import CheckedObjects
 from hedgerow.util.tasks import map_limited
 
 
@@ -20,7 +20,7 @@ def test_a_failed_sync_leaves_nothing_that_counts(store, tmp_path, monkeypatch, 
         if "/incoming/" in os.readlink(f"/proc/self/fd/{descriptor}"):
             raise OSError(errno.EIO, "the write failed")
 
-    monkeypatch.setattr(checked, "LEAST_JOINED", least_joined)
+    monkeypatch.setattr(destination, "LEAST_JOINED", least_joined)
     with monkeypatch.context() as patch, pytest.raises(hedgerow.Unavailable, match="the write failed"):
         patch.setattr(os, "fsync", fail)
         store.backup(tmp_path / "backup")
@@ -61,7 +61,7 @@ def test_what_never_reached_the_disk_is_written_again(store, tmp_path, monkeypat
             path.write_bytes(bytes(path.stat().st_size))
 
     folder = tmp_path / "backup"
-    monkeypatch.setattr(checked, "LEAST_JOINED", least_joined)
+    monkeypatch.setattr(destination, "LEAST_JOINED", least_joined)
     with monkeypatch.context() as patch, pytest.raises(hedgerow.Unavailable):
         patch.setattr(CheckedObjects, "put_mark", fail)
         store.backup(folder)
@@ -80,7 +80,7 @@ def small_disk(monkeypatch):
 
     monkeypatch.setattr(CheckedObjects, "room", room)
     monkeypatch.setattr(
-        checked, "singly", lambda put: lambda found: map_limited(lambda it: put(*it), found, 1)
+        destination, "singly", lambda put: lambda found: map_limited(lambda it: put(*it), found, 1)
     )
     monkeypatch.setattr(passes, "CALLS_AT_ONCE", 1)
 

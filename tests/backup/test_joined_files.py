@@ -9,8 +9,8 @@ import pytest
 from test_backup import cycle, objects, state, store  # noqa: F401
 
 import hedgerow
-from hedgerow.backup import checked
-from hedgerow.backup.checked import CheckedObjects
+from hedgerow.backup import destination
+from hedgerow.backup.destination import CheckedObjects
 
 
 def joined(folder):
@@ -29,7 +29,7 @@ def assert_restores(folder, store):  # noqa: F811
 
 @pytest.fixture
 def folder(store, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(checked, "LEAST_JOINED", 8)
+    monkeypatch.setattr(destination, "LEAST_JOINED", 8)
     store.backup(folder := tmp_path / "backup")
     assert (len(joined(folder)), objects(folder)) == (1, {})
     return folder
@@ -106,7 +106,7 @@ def test_a_run_that_dies_between_joining_files_and_removing_them_loses_nothing(s
 
 @pytest.mark.parametrize("release", ["v1-0.3.0", "v2-0.4.0", "v3-0.5.0", "v4-0.6.0"])
 def test_a_backup_of_an_earlier_format_is_joined_once_its_store_has_moved_on(tmp_path, release, monkeypatch):
-    monkeypatch.setattr(checked, "LEAST_JOINED", 8)
+    monkeypatch.setattr(destination, "LEAST_JOINED", 8)
     shutil.unpack_archive(Path(__file__).parents[1] / f"format/fixtures/{release}.tar.gz", tmp_path / "old")
     old = hedgerow.connect(next(tmp_path.glob("old/**/refs.sqlite")).parent)
     old.backup(folder := tmp_path / "backup")

@@ -13,7 +13,7 @@ from test_backup import cycle, objects, state, store  # noqa: F401
 
 import hedgerow
 from hedgerow.backup import passes
-from hedgerow.backup.checked import CheckedObjects
+from hedgerow.backup.destination import CheckedObjects
 from hedgerow.cli import main
 from hedgerow.format import pack
 from hedgerow.storage.folder import FolderObjects

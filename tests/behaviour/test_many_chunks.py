@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 from lab import scan
 
-from hedgerow.api.costs import DATA_BYTES, Cost
+from hedgerow.api.request import DATA_BYTES, Cost
 from hedgerow.client.session import Session
 from hedgerow.service.sizes import weigh
 

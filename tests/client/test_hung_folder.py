@@ -17,8 +17,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.folder import coordinator as leases
-from hedgerow.folder import embedded
+from hedgerow.folder import coordination, embedded
 from hedgerow.folder.ballast import BallastedObjects
 from hedgerow.index import workshop
 from hedgerow.service import messages
@@ -88,7 +87,7 @@ def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, wher
         tmp_path /= "store"
     hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
     store, is_thawed = hedgerow.connect(tmp_path, timeout=0.5), threading.Event()
-    owner, name = (workshop.Sources, "search") if where == "index" else (leases, "_load")
+    owner, name = (workshop.Sources, "search") if where == "index" else (coordination, "_load")
     real = getattr(owner, name)
     monkeypatch.setattr(owner, name, lambda *arguments: is_thawed.wait() and real(*arguments))
     monkeypatch.setattr(workshop, "_INLINE_CLAIMS", 1)

@@ -8,7 +8,7 @@ import pytest
 
 import hedgerow
 from hedgerow.engine.writing import writes
-from hedgerow.folder.watch import Watch
+from hedgerow.folder.embedded import Watch
 
 
 @pytest.mark.parametrize("error", [KeyboardInterrupt, SystemExit, TimeoutError])

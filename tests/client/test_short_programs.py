@@ -7,7 +7,7 @@ PROGRAM = """
 import asyncio, contextlib, sys, threading, time
 time.time = lambda now=time.time: now() + int(sys.argv[2]) * 86400
 import hedgerow
-from hedgerow.folder import collecting
+from hedgerow.folder import opening
 from hedgerow.collect.routine import Collector
 
 async def only_at_exit(*given, round=Collector.round):
@@ -15,7 +15,7 @@ async def only_at_exit(*given, round=Collector.round):
         await asyncio.sleep(0.01)
     await round(*given)
 
-Collector.round, collecting.EXIT_SECONDS = only_at_exit, 300
+Collector.round, opening.EXIT_SECONDS = only_at_exit, 300
 store = hedgerow.connect(sys.argv[1])
 """
 REFUSED = """

@@ -10,9 +10,8 @@ from node.operator_rig import eventually
 import hedgerow
 from faults import later_release
 from faults.later_release import GUARD_SEEN, LATER
-from hedgerow.api.costs import Cost
 from hedgerow.api.release import RELEASE, VERSIONS
-from hedgerow.api.request import Request
+from hedgerow.api.request import Cost, Request
 from hedgerow.cluster import local
 
 

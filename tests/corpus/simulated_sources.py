@@ -9,13 +9,13 @@ from urllib.parse import parse_qsl, quote, unquote
 
 from corpora import write
 
-from hedgerow.client.links import buckets
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links import sources
+from hedgerow.client.links.sources import Retries
 
 
 def without_patience(monkeypatch):
     """A read is tried twice, whatever the store's timeout."""
-    monkeypatch.setattr(Patience, "timeout", property(lambda _: 0, lambda *_: None), raising=False)
+    monkeypatch.setattr(Retries, "timeout", property(lambda _: 0, lambda *_: None), raising=False)
 
 
 class Bucket:
@@ -29,7 +29,7 @@ class Bucket:
             monkeypatch.setenv(f"AWS_{name}", value)
         if not is_patient:
             without_patience(monkeypatch)
-        monkeypatch.setattr(buckets.Bucket, "_try", self._try)
+        monkeypatch.setattr(sources.Bucket, "_try", self._try)
 
     def put(self, files):
         for name, data in files.items():

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from hedgerow.client.links import aws_settings
+from hedgerow.client.links import sources
 
 KEYS = "aws_access_key_id = id\naws_secret_access_key = key\n"
 OWN, OTHER = "http://127.0.0.1:1", "http://127.0.0.1:2"
@@ -22,7 +22,7 @@ def settings(tmp_path, monkeypatch):
         (tmp_path / ".aws/credentials").write_text(credentials)
         for name, value in variables.items():
             monkeypatch.setenv(f"AWS_{name}", value)
-        return aws_settings.current()
+        return sources.current_settings()
 
     return read
 

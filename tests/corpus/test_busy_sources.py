@@ -12,7 +12,7 @@ from simulated_sources import Bucket
 import hedgerow
 from hedgerow import SourceChanged, Unavailable
 from hedgerow.client.admin import links
-from hedgerow.client.links import patience, sources
+from hedgerow.client.links import sources
 from hedgerow.corpus import attach_file, import_corpus, versions
 from hedgerow.util.giving_up import Interest
 
@@ -24,7 +24,7 @@ def clock(monkeypatch):
     """Time passes only in pauses."""
     pauses = []
     made = SimpleNamespace(pauses=pauses, monotonic=lambda: sum(pauses), sleep=pauses.append)
-    monkeypatch.setattr(patience, "time", made)
+    monkeypatch.setattr(sources, "time", made)
     monkeypatch.setattr("hedgerow.client.links.fetching.READS_AT_ONCE", 1)
     return made
 
@@ -154,8 +154,8 @@ def test_work_that_is_given_up_waits_no_more(clock):
     def attempt():
         if len(clock.pauses) == 3:
             interest.give_up()
-        raise patience.busy("slow down")
+        raise sources.busy("slow down")
 
     with pytest.raises(Unavailable, match="given up"):
-        interest.bound(lambda: patience.Patience(60).read("b", attempt))()
+        interest.bound(lambda: sources.Retries(60).read("b", attempt))()
     assert len(clock.pauses) == 3

@@ -11,7 +11,7 @@ from corpora import wav
 
 import hedgerow
 from hedgerow.corpus import export_snapshot
-from hedgerow.corpus.output import Output
+from hedgerow.corpus.writers import Output
 from hedgerow.storage import syncing
 
 

@@ -13,7 +13,7 @@ import pytest
 from corpora import jsonl, wav, write
 
 from hedgerow import AlreadyExists, InvalidInput
-from hedgerow.corpus import export_snapshot, import_corpus, output
+from hedgerow.corpus import export_snapshot, import_corpus, writers
 from hedgerow.storage import syncing
 
 FORMATS = ["parquet", "webdataset", "lhotse", "nemo"]
@@ -133,14 +133,14 @@ def test_every_file_is_synced_before_any_has_its_name(clips, format, monkeypatch
 
 
 def test_of_two_exports_that_found_the_folder_empty_one_is_refused(clips, monkeypatch):
-    claim = output.Output.claim
+    claim = writers.Output.claim
 
     def overtaken(self):
-        monkeypatch.setattr(output.Output, "claim", claim)
+        monkeypatch.setattr(writers.Output, "claim", claim)
         export(clips, "parquet", where="id == 'a'")
         claim(self)
 
-    monkeypatch.setattr(output.Output, "claim", overtaken)
+    monkeypatch.setattr(writers.Output, "claim", overtaken)
     with pytest.raises(AlreadyExists):
         export(clips, "parquet")
     assert pq.read_table(clips.out)["id"].to_pylist() == ["a"]
@@ -169,7 +169,7 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
         if step != "write":
             patch.setattr(
                 *(
-                    (output, "_synced_afterwards", fail_late)
+                    (writers, "_synced_afterwards", fail_late)
                     if step == "sync"
                     else (Path, "rename", second_fails)
                 )
@@ -231,7 +231,7 @@ def test_where_only_files_can_be_renamed_all_that_is_published_is_synced(clips, 
         return sorted(os.listdir(path)) if path.is_dir() else path.read_bytes()
 
     monkeypatch.setattr(os, "rename", only_files)
-    monkeypatch.setattr(output, "CLIPS_PER_FOLDER", 2)
+    monkeypatch.setattr(writers, "CLIPS_PER_FOLDER", 2)
     monkeypatch.setattr(syncing, "syncs_whole", lambda _: False)
     monkeypatch.setattr(syncing, "sync_folder", lambda path: synced.update({path.stat().st_ino: state(path)}))
     export(clips, "nemo")
@@ -254,7 +254,7 @@ def test_a_failure_at_any_rename_leaves_the_folder_empty(clips, can_move, error,
             raise error
 
     monkeypatch.setattr(os, "rename", failing)
-    monkeypatch.setattr(output, "CLIPS_PER_FOLDER", 2)
+    monkeypatch.setattr(writers, "CLIPS_PER_FOLDER", 2)
     export(clips, "nemo")
     whole, renames = contents(clips.out), -left[0]
     assert renames > 3

@@ -7,7 +7,7 @@ from click.testing import CliRunner
 
 import hedgerow
 from hedgerow import NotFound, cli
-from hedgerow.cli.id_lists import with_ids
+from hedgerow.cli.undo import with_ids
 
 
 def read(text, known=("007", "b c", "x,y", " z", "key")):

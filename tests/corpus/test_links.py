@@ -17,7 +17,7 @@ from linked import CLIPS, FILES, Linked, clips
 
 import hedgerow
 from hedgerow import Conflict, InvalidInput, SourceChanged, Unauthorized
-from hedgerow.backup import linked as counting
+from hedgerow.backup import losses
 from hedgerow.client.admin import links
 from hedgerow.corpus import export_snapshot, import_corpus
 from hedgerow.engine.branching import restricting
@@ -454,7 +454,7 @@ def test_links_that_no_commit_shows_are_not_counted(alone, n, tmp_path):
 @pytest.mark.parametrize("meanwhile", ["absorbed", "collected"])
 def test_a_backup_counts_the_links_of_its_own_instant(alone, n, tmp_path, monkeypatch, meanwhile):
     alone.load()
-    count = counting.count
+    count = losses.count
 
     def change():
         if meanwhile == "absorbed":
@@ -462,11 +462,11 @@ def test_a_backup_counts_the_links_of_its_own_instant(alone, n, tmp_path, monkey
         return alone.store.delete_branch(n.main, force=True), alone.store.gc()
 
     async def late(*args):
-        monkeypatch.setattr(counting, "count", count)
+        monkeypatch.setattr(losses, "count", count)
         await asyncio.to_thread(change)
         return await count(*args)
 
-    monkeypatch.setattr(counting, "count", late)
+    monkeypatch.setattr(losses, "count", late)
     assert [alone.store.backup(tmp_path / "backup").linked for _ in "12"] == [len(CLIPS), 0]
 
 

@@ -14,7 +14,7 @@ from linked import CLIPS, FILES, clips
 import hedgerow
 from hedgerow import InvalidInput, NotFound, SourceChanged
 from hedgerow.client.admin import links
-from hedgerow.client.links.buckets import Bucket
+from hedgerow.client.links.sources import Bucket
 from hedgerow.corpus import import_corpus
 
 sys.path.append(str(Path(__file__).parents[1] / "storage"))

@@ -5,8 +5,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from hedgerow.client.links.buckets import Bucket
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Bucket, Retries
 
 
 class Answering(BaseHTTPRequestHandler):
@@ -41,30 +40,30 @@ def listing(more):
 def test_another_part_than_was_asked_for_is_refused(server, range, body):
     server.answer = 206, {"Content-Range": f"bytes {range}"}, body
     with pytest.raises(OSError, match="other bytes than were asked for"):
-        Bucket("b", Patience(0)).read("k", 2, 4)
+        Bucket("b", Retries(0)).read("k", 2, 4)
 
 
 def test_a_read_is_short_where_the_object_ends(server):
     for server.answer in (206, {"Content-Range": "bytes 2-3/4"}, b"23"), (200, {}, b"0123"):
-        assert Bucket("b", Patience(0)).read("k", 2, 4) == b"23"
+        assert Bucket("b", Retries(0)).read("k", 2, 4) == b"23"
 
 
 def test_a_listing_that_cannot_go_on_is_refused(server):
     server.answer = listing("<IsTruncated>true</IsTruncated>")
     with pytest.raises(OSError, match="only some"):
-        list(Bucket("b", Patience(0)).listing(""))
+        list(Bucket("b", Retries(0)).listing(""))
 
 
 @pytest.mark.parametrize(("said", "key"), [("", "a+%41"), ("<EncodingType>url</EncodingType>", "a A")])
 def test_keys_are_decoded_only_if_the_server_encoded_them(server, said, key):
     server.answer = listing(said)
-    assert list(Bucket("b", Patience(0)).listing("")) == [(key, 1, "")]
+    assert list(Bucket("b", Retries(0)).listing("")) == [(key, 1, "")]
 
 
 def test_a_redirect_is_not_followed(server):
     server.answer = 307, {"Location": f"{server.url}/other/k"}, b""
     with pytest.raises(OSError, match="307"):
-        Bucket("b", Patience(0)).read("k", 0, 1)
+        Bucket("b", Retries(0)).read("k", 0, 1)
     assert server.asked == ["/b/k"]
 
 
@@ -80,5 +79,5 @@ def test_a_redirect_is_not_followed(server):
 def test_a_mangled_setting_is_refused_and_not_shown(server, monkeypatch, name, value):
     monkeypatch.setenv(f"AWS_{name}", value)
     with pytest.raises(OSError, match="AWS_") as caught:
-        Bucket("b", Patience(0)).read("k", 0, 1)
+        Bucket("b", Retries(0)).read("k", 0, 1)
     assert "hush" not in str(caught.value) and not server.asked

@@ -10,7 +10,7 @@ from corpora import encode
 from recordings import made, sweep
 from test_parts_against_decoding import TAG, lab, parts, read  # noqa: F401
 
-from hedgerow.corpus import cutting, gaps
+from hedgerow.corpus import cutting
 from hedgerow.corpus.model import BadRow, Segment
 
 # ruff: noqa: F811
@@ -65,4 +65,4 @@ def test_silence_is_cut(kind, monkeypatch):
 @pytest.mark.parametrize("kind", ["MP3", "MP3 with no header"])
 def test_padding_is_passed_over(kind):
     padded = TAG + bytes(700) + sound(kind) + bytes(700)
-    assert gaps.first_gap(padded) == gaps.first_gap(padded + sound(kind)) == np.inf
+    assert cutting.first_gap(padded) == cutting.first_gap(padded + sound(kind)) == np.inf

@@ -9,8 +9,8 @@ import signal
 from test_enrich_rules import JOB, World
 
 from hedgerow.enrich.protocol import Sync
-from hedgerow.folder import coordinator as folder
-from hedgerow.folder.file_turns import take_turn
+from hedgerow.folder import coordination
+from hedgerow.folder.coordination import take_turn
 
 PROCESSES = multiprocessing.get_context("spawn")
 
@@ -18,7 +18,7 @@ PROCESSES = multiprocessing.get_context("spawn")
 def join(path, name, leaving=False):
     """How many workers the run has, with this one."""
     message = Sync(JOB, name, World(10, []).scope(), 1 + leaving, [], leaving=leaving)
-    return asyncio.run(folder.FolderCoordinator(path).sync(message)).workers
+    return asyncio.run(coordination.FolderCoordinator(path).sync(message)).workers
 
 
 def join_and_pause_in_the_turn(path):
@@ -42,7 +42,7 @@ def count_up(path):
 
 
 def test_a_paused_process_loses_its_turn_and_undoes_nothing_on_waking(tmp_path, monkeypatch):
-    monkeypatch.setattr(folder, "_TURN_SECONDS", 0.1)
+    monkeypatch.setattr(coordination, "_TURN_SECONDS", 0.1)
     sleeper = PROCESSES.Process(target=join_and_pause_in_the_turn, args=[tmp_path])
     sleeper.start()
     os.waitpid(sleeper.pid, os.WUNTRACED)
@@ -53,7 +53,7 @@ def test_a_paused_process_loses_its_turn_and_undoes_nothing_on_waking(tmp_path, 
     sleeper.join()
     assert sleeper.exitcode == 0
     [state] = tmp_path.iterdir()
-    assert set(folder._load(state)._workers) == {"awake", "sleeper"}
+    assert set(coordination._load(state)._workers) == {"awake", "sleeper"}
 
 
 def test_no_turn_is_lost_among_many_processes(tmp_path):

@@ -11,7 +11,7 @@ import pytest
 import hedgerow
 from hedgerow import Conflict, EnrichmentReport
 from hedgerow.client.reading import stale as asking
-from hedgerow.engine.cells import derived
+from hedgerow.engine.cells import staleness
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.reading import stale as stale_module
 from hedgerow.engine.reading import suspects
@@ -226,8 +226,8 @@ def test_only_a_run_leaves_a_check_in_a_folder(store, monkeypatch):
     monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
     run(store)
     store.branch("main").import_rows({"id": ["a"], "lang": ["de"]}, replace=True)
-    note, noted = derived.note, []
-    monkeypatch.setattr(derived, "note", lambda *args: noted.append(args) or note(*args))
+    note, noted = staleness.note, []
+    monkeypatch.setattr(staleness, "note", lambda *args: noted.append(args) or note(*args))
     assert (stale(store), store.snapshot("main").stale_counts(), noted) == ([], {}, [])
     assert (run(store), len(noted)) == (EnrichmentReport(0, 0), 1)
 
@@ -293,7 +293,7 @@ def test_a_search_looks_only_at_what_came_since_the_last_run(embedded, monkeypat
 
 def test_branches_that_come_and_go_leave_the_trunk_its_check(store, monkeypatch):
     note_every_search(monkeypatch)
-    monkeypatch.setattr(derived, "_MOST_CHECKS", 3)
+    monkeypatch.setattr(staleness, "_MOST_CHECKS", 3)
     since, checks = suspects.since, []
     monkeypatch.setattr(suspects, "since", lambda *args: checks.append(args[2]) or since(*args))
     run(store)

@@ -13,7 +13,7 @@ from reverted_merges import first_parents
 from witness import Broken, Witness
 
 import hedgerow
-from hedgerow.engine.history import routes
+from hedgerow.engine.history import descent
 from hedgerow.engine.merging import renewals
 
 SEEDS = 2 * int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
@@ -72,8 +72,8 @@ def test_a_withdrawal_is_renewed_just_where_it_came_by_another_route(tmp_path, s
 
 MISTAKES = {
     "nothing is renewed": (renewals, "note", lambda *_: asyncio.sleep(0)),
-    "no route is another": (routes, "held_apart", lambda *_: asyncio.sleep(0, set())),
-    "every route is another": (routes, "held_apart", lambda *given: asyncio.sleep(0, set(given[3]))),
+    "no route is another": (descent, "held_apart", lambda *_: asyncio.sleep(0, set())),
+    "every route is another": (descent, "held_apart", lambda *given: asyncio.sleep(0, set(given[3]))),
 }
 
 

@@ -12,7 +12,7 @@ from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
 from hedgerow import Commit, Conflict, InvalidInput, NotFound, Unauthorized
-from hedgerow.api.column_names import SUPERSEDES
+from hedgerow.api.limits import SUPERSEDES
 from hedgerow.client.op_ids import signed
 from hedgerow.service.messages import ImportRows
 

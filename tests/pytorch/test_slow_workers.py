@@ -13,7 +13,7 @@ from torch.utils.data import DataLoader
 
 from hedgerow.torch import Batches, unchecked, workers
 from hedgerow.torch.callers import caller
-from hedgerow.torch.lines import Brief, Line
+from hedgerow.torch.cursors import Brief, Line
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

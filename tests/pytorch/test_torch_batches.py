@@ -15,8 +15,8 @@ import soundfile
 
 import hedgerow
 from hedgerow import InvalidInput, NotFound, Snapshot
-from hedgerow.client.batching import overlap, plan
-from hedgerow.ordering.permutations import stratified
+from hedgerow.client.batching import mixture, plan
+from hedgerow.ordering.stream import stratified
 
 torch = pytest.importorskip("torch")
 
@@ -323,8 +323,8 @@ def seldom_shared(corpus, monkeypatch):
 
 @pytest.mark.parametrize("most_rows", [100, 1000], ids=["looked up", "scanned"])
 def test_a_mix_that_shares_few_clips_is_refused_too(seldom_shared, corpus, monkeypatch, most_rows):
-    monkeypatch.setattr(overlap, "_MOST_ROWS", most_rows)
-    monkeypatch.setattr(overlap, "_IDS_AT_ONCE", 16)
+    monkeypatch.setattr(mixture, "_MOST_COMPARED_ROWS", most_rows)
+    monkeypatch.setattr(mixture, "_IDS_AT_ONCE", 16)
     large, small = (source for source, _ in seldom_shared)
     unrelated = [(large, 10), (corpus(clips(40) + 0.001), 1), (corpus(clips(40) + 0.002), 1)]
     last_is_shared = [*unrelated, (corpus([clips(40)[-1] + 0.002], 39), 0.01)]
@@ -337,7 +337,7 @@ def test_a_mix_that_shares_few_clips_is_refused_too(seldom_shared, corpus, monke
 
 
 def test_one_too_large_to_compare_is_refused_before_such_a_batch(seldom_shared, monkeypatch):
-    monkeypatch.setattr(overlap, "_MOST_ROWS", 10)
+    monkeypatch.setattr(mixture, "_MOST_COMPARED_ROWS", 10)
     under_way = 0
     for seed in range(8):
         before = numbers(Batches(seldom_shared, ["n"], max_duration=300, shuffle=seed, order=2))

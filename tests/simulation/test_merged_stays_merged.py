@@ -9,7 +9,7 @@ from world import simulate
 
 from hedgerow.api.outcomes import RefOutcome
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.history import holdings
+from hedgerow.engine.history import merged
 from hedgerow.engine.landing import merge_records
 from hedgerow.service import messages
 
@@ -163,4 +163,4 @@ def test_a_fork_of_a_dropped_target_holds_only_what_came_before_it_however_far_i
         await history.delete("team")
         assert await is_merged(history, "job") != is_forked_first
 
-    simulate(0, story, [(holdings, "MAX_STEPS", 2)])
+    simulate(0, story, [(merged, "MAX_STEPS", 2)])

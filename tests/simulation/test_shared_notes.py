@@ -9,12 +9,17 @@ from test_undoing_races import SHORT_TAILS, UndoingHistory, UndoingStory
 from world import simulate
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.notes import reverted, union
+from hedgerow.engine.notes import merge_notes, reverted
 from hedgerow.format import note_tree
 from hedgerow.format.notes import DETACHES, REVERTS
 from hedgerow.service import messages
 
-DEEP_TREES = [*SHORT_TAILS, (note_tree, "LEAF_NOTES", 1), (note_tree, "FANOUT", 2), (union, "MANY_NODES", 2)]
+DEEP_TREES = [
+    *SHORT_TAILS,
+    (note_tree, "LEAF_NOTES", 1),
+    (note_tree, "FANOUT", 2),
+    (merge_notes, "MANY_NODES", 2),
+]
 
 
 class NotedHistory(UndoingHistory):
@@ -86,7 +91,9 @@ async def _never(*_):
     return float("inf")
 
 
-@pytest.mark.parametrize("skip", [(union, "_depth_had"), (reverted, "_beginning")], ids=["depth", "time"])
+@pytest.mark.parametrize(
+    "skip", [(merge_notes, "_depth_had"), (reverted, "_beginning")], ids=["depth", "time"]
+)
 def test_a_search_that_skips_too_much_is_caught(skip):
     with pytest.raises(AssertionError):
         run(0, [(*skip, _never)])

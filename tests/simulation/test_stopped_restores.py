@@ -12,7 +12,7 @@ from test_collector_races import Lab
 from world import _Link, simulate
 
 from hedgerow.api.access import OWNER
-from hedgerow.backup import filling, protocol, restoring
+from hedgerow.backup import protocol, restoring
 from hedgerow.errors import AlreadyExists, Unavailable, WrongStore
 from hedgerow.format import marks, records
 from hedgerow.format.marks import HISTORY
@@ -46,17 +46,17 @@ def test_it_stops_at_each_call_of_its_beginning(is_overtaken):
 
         restorer.before_call = stop
         with suppress(Unavailable, AlreadyExists):
-            await filling.begin(restorer.engine, NONCE, b"cut")
+            await restoring.begin(restorer.engine, NONCE, b"cut")
         await asyncio.sleep(1)
         assert bool(world.refs.under(records.OPEN)) != bool(*world.refs.get(records.ROLE))
         again = (await world.start()).engine
         if is_overtaken:
             with pytest.raises(AlreadyExists, match="late"):
-                await filling.begin(again, NONCE, b"cut")
+                await restoring.begin(again, NONCE, b"cut")
             history.processes = [await world.start()]
             assert (await history.add("late", {"a": 1})).added == 1
         else:
-            assert await filling.begin(again, NONCE, b"cut")
+            assert await restoring.begin(again, NONCE, b"cut")
             with pytest.raises(WrongStore, match="restore is not finished"):
                 await (await world.start()).request(messages.ListRefs("", False))
         return restorer.alive
@@ -74,7 +74,7 @@ def test_an_object_with_too_few_copies_is_sent_again_though_its_other_owners_are
 
     async def story(world):
         engine = replace((await world.start()).engine, objects=FiveZones())
-        assert await filling.lacking(engine, ["cut short", "on spares"]) == [True, False]
+        assert await restoring.lacking(engine, ["cut short", "on spares"]) == [True, False]
 
     simulate(0, story)
 

@@ -20,7 +20,7 @@ TEAM, STAFF, ADA, BOB, ROOT = 5000, 5100, 5001, 5002, 0
 USER = """
 import os, sys, tempfile
 import hedgerow
-from hedgerow.backup import checked
+from hedgerow.backup import destination
 folder, user, umask, team = sys.argv[1], *map(int, sys.argv[2:])
 
 def work(folder):
@@ -31,7 +31,7 @@ def work(folder):
     return len(main.get(main.scan(["id"]).read_all()["id"].to_pylist())), store.check().findings
 
 def back_up(to, least_joined=64):
-    checked.LEAST_JOINED = least_joined
+    destination.LEAST_JOINED = least_joined
     return bool(hedgerow.connect(folder).backup(to))
 
 work(warm := f"{tempfile.gettempdir()}/warm-{os.getpid()}")  # Only root may be able to read the modules.

@@ -15,7 +15,7 @@ from playwright.sync_api import expect
 
 from hedgerow import Review, cli
 from hedgerow.cli.ui import pages
-from hedgerow.cli.ui.query import Query
+from hedgerow.cli.ui.pages import Query
 
 RATE = 8000
 MARKUP = """"'></td><img src=x onerror=alert(1)><script>alert(1)</script>{{7*7}}&amp;#?%41+"""

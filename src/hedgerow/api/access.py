@@ -11,8 +11,7 @@ from typing import Any, NamedTuple, get_args
 
 import msgspec
 
-from hedgerow.api.column_names import IMPORTER
-from hedgerow.api.limits import ABSORBED, check_ref_name
+from hedgerow.api.limits import ABSORBED, IMPORTER, check_ref_name
 from hedgerow.api.request import Access, IfProtected, Request
 from hedgerow.errors import Unauthorized
 

@@ -1,4 +1,4 @@
-"""Which objects a cut needs.
+"""What a cut contains: its log, and the objects that it needs.
 
 The log names the segments. Op records name the packs, so that all can be asked for at once, and those of commits that
 no ref holds too. But records can be lost, so the packs are also followed from the refs, through their parents.
@@ -11,22 +11,67 @@ from typing import Protocol, cast
 
 import pyarrow as pa
 
-from hedgerow.backup import log
 from hedgerow.backup.cut import Cut
-from hedgerow.backup.log import Readable
 from hedgerow.collect.ledger import Ledger
-from hedgerow.collect.mark import Mark, linked_packs
+from hedgerow.collect.mark import Marker, linked_packs
 from hedgerow.collect.names import Names
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import HedgerowError
-from hedgerow.format import pack, records
+from hedgerow.format import pack, records, shelves
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import read_op
-from hedgerow.format.records import Ref, Root, SortedTable, decode
+from hedgerow.format.records import LogPart, Ref, Root, SortedTable, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, epoch_of
+
+# ------------------------------------------------------------------------------------------------------------
+# The log of a cut. It reads a shelf only if that may have a part that is wanted.
+
+
+class Readable(Protocol):
+    async def get(self, name: str, span: Span | None = None) -> Bytes: ...
+
+
+async def parts(objects: Readable, cut: Cut, but: Cut | None = None) -> AsyncIterator[LogPart]:
+    """In the order of their keys, less those that another cut has too."""
+    for shelf, values in sorted(cut.log.items()):
+        if not but or but.log.get(shelf) != values:
+            known = await stretch(objects, but, shelf) if but else {}
+            for last, part in (await stretch(objects, cut, shelf)).items():
+                if known.get(last) != part:
+                    yield part
+
+
+async def nearest(objects: Readable, cut: Cut, number: int) -> AsyncIterator[LogPart]:
+    """All the parts, roughly by their distance from this entry."""
+    start = number - shelves.ENTRIES // 2
+    for shelf in sorted(cut.log, key=lambda key: abs(int(key.removeprefix(shelves.SHELF)) - start)):
+        for part in sorted(
+            (await stretch(objects, cut, shelf)).values(), key=lambda it: abs(it.first - number)
+        ):
+            yield part
+
+
+async def stretch(objects: Readable, cut: Cut, shelf: str) -> dict[int, LogPart]:
+    """The parts that belong to the shelf with this key, whether or not they are on it, by their last entries."""
+    values, found = dict(cut.log.get(shelf, {})), dict[int, LogPart]()
+    if shelf in values:
+        record = decode(values.pop(shelf), type=shelves.Shelf)
+        found = record.parts_in(await objects.get(*record.objects))
+    found |= {shelves.last_in(key): decode(value, type=LogPart) for key, value in values.items()}
+    return dict(sorted(found.items()))
+
+
+async def entries(objects: Readable, part: LogPart) -> Iterable[tuple[int, Segment | None]]:
+    held = part.entries
+    listed = decode(await objects.get(held), type=list[Segment | None]) if isinstance(held, str) else held
+    return enumerate(listed, part.first)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Which objects a cut needs.
 
 NAMES_AT_ONCE = 4096
 _ARCHIVE_COLUMNS = {"key": pa.string(), "value": pa.binary()}
@@ -106,7 +151,7 @@ class Walk:
         return await self._copy.get(name, span)
 
     async def run(self) -> None:
-        mark, linked = Mark(self.commits, may_spill=True), Names(may_spill=True)
+        mark, linked = Marker(self.commits, may_spill=True), Names(may_spill=True)
 
         def mark_at_hand(packs: set[str]) -> None:
             """To read them back one by one would take longer than all the rest."""
@@ -151,7 +196,7 @@ class Walk:
         changed = heads(self._cut, self._copy, self._new(records.REF), tables)
         return {pack.split(head)[0] async for _, head in changed}
 
-    async def mark(self, mark: Mark, heads: set[str]) -> None:
+    async def mark(self, mark: Marker, heads: set[str]) -> None:
         for epoch in self._packs.epochs():
             await mark.walk(self._named(epoch))
         await mark.walk(heads)
@@ -169,14 +214,14 @@ class Walk:
     async def _follow_log(self) -> list[Segment]:
         """Returns the new segments of the archive. Parts may overlap and disagree, so each one is read."""
         blocks = Names(may_spill=True)
-        async for part in log.parts(self._copy, self._cut, self._base):
+        async for part in parts(self._copy, self._cut, self._base):
             blocks.update([part.entries] if isinstance(part.entries, str) else ())
         names = (name for epoch in blocks.epochs() for name in sorted(blocks.of(epoch)))
         while some := list(islice(names, NAMES_AT_ONCE)):
             await self._copy.need(some)
         archive = {}
-        async for part in log.parts(self._copy, self._cut, self._base):
-            for number, segment in await log.entries(self._copy, part):
+        async for part in parts(self._copy, self._cut, self._base):
+            for number, segment in await entries(self._copy, part):
                 if segment is None:
                     self._erased.append(number)
                 elif segment.producer == records.ARCHIVE_PRODUCER:
@@ -184,8 +229,8 @@ class Walk:
                 else:
                     self._others.add(segment.object)
         if self._base:
-            async for part in log.parts(self._copy, self._base, self._cut):
-                listed = await log.entries(self._copy, part)
+            async for part in parts(self._copy, self._base, self._cut):
+                listed = await entries(self._copy, part)
                 self.replaced.update((number, segment.object) for number, segment in listed if segment)
         return [segment for number, segment in archive.items() if self.replaced.get(number) != segment.object]
 

@@ -22,7 +22,7 @@ Values: TypeAlias = Mapping[str, bytes]
 UNTIDY = "untidy"
 """In a backup, from the start of a run until the objects that it no longer needs are deleted."""
 CHECKED = "checked"
-"""In a backup, the sums by which `checked` tells which files have changed since the last whole run."""
+"""In a backup, the sums by which `destination` tells which files have changed since the last whole run."""
 LACKING = "lacking"
 """In a backup, if some of its refs have rows whose audio the store had lost."""
 LACKING_OBJECTS = LACKING + "-objects"

@@ -15,7 +15,7 @@ from itertools import takewhile
 from typing import TypeAlias
 
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import contents, garbage, increments, lost_audio, protocol
+from hedgerow.backup import contents, increments, losses, protocol
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect.names import Names
@@ -131,16 +131,14 @@ class Copier:
             logger.warning("%s. No branch or pin holds them, so the copy goes without their commits", what)
             return rest
         with suppress(Lost):
-            audio = await lost_audio.find(lost, cut, _Pass(self, cut))
+            audio = await losses.find(lost, cut, _Pass(self, cut))
             excused = set(audio.parts.values())
-            if not await lost_audio.holds_segments(audio, cut, _Pass(self, cut)):
+            if not await losses.holds_segments(audio, cut, _Pass(self, cut)):
                 excused.update(audio.segments.values())
             rest = await _Pass(self, cut, excused).without_lost() if excused else None
             if rest and not await (last := _Pass(self, rest, excused)).run(None):
                 self.lacked = len(excused)
-                if refs := await lost_audio.refs_showing(
-                    await lost_audio.find(excused, rest, last), rest, last
-                ):
+                if refs := await losses.refs_showing(await losses.find(excused, rest, last), rest, last):
                     self.harm = f"audio of {len(refs):,} branches or pins, such as {refs[0]!r}, since {what}"
                 else:
                     logger.warning("%s. Only earlier commits need them, and lack them in the copy too", what)
@@ -212,7 +210,7 @@ class _Pass:
 
     async def without_lost(self) -> Cut | None:
         with suppress(Lost):  # Such as a part of the log, without which nothing can be told.
-            return await garbage.without(self._lost, self._cut, self)
+            return await losses.without(self._lost, self._cut, self)
         return None
 
     async def need(self, names: Sequence[str]) -> None:

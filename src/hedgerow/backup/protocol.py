@@ -7,9 +7,8 @@ from typing import Annotated, Any, TypeAlias, TypeVar
 import msgspec
 import pyarrow as pa
 
-from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.limits import COMMIT_ID
-from hedgerow.api.request import Access, Request
+from hedgerow.api.request import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Access, Cost, Request
 from hedgerow.collect.linked import SEGMENTS_AT_ONCE
 from hedgerow.errors import InvalidInput
 from hedgerow.storage.objects import NAME, Bytes

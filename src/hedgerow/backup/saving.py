@@ -9,8 +9,8 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import leftovers, linked, operations
-from hedgerow.backup.checked import CheckedObjects
+from hedgerow.backup import increments, losses
+from hedgerow.backup.contents import Readable
 from hedgerow.backup.cut import (
     CHECKED,
     LACKING,
@@ -21,8 +21,8 @@ from hedgerow.backup.cut import (
     changes_between,
     read_all,
 )
+from hedgerow.backup.destination import CheckedObjects
 from hedgerow.backup.increments import Lacking
-from hedgerow.backup.log import Readable
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect.names import Names
@@ -63,7 +63,7 @@ async def save(
         with suppress(Lost):  # This only leaves the folder untouched. The test below decides.
             await _require_operations(base, cut, _Either(objects, source))
     if (base and UNTIDY in held) or held.get(records.ROLE) == records.UNFINISHED:
-        await leftovers.delete(objects, base, cut, _Either(objects, source))
+        await increments.delete(objects, base, cut, _Either(objects, source))
     before = await _begin(refs, objects, held, cut)
     is_sound = await inspect() and UNTIDY not in held
 
@@ -82,7 +82,7 @@ async def save(
         await folder.sync_all()
     notes = {LACKING: copier.harm, LACKING_OBJECTS: copier.lacked}
     noted = {key: str(value).encode() for key, value in notes.items() if value}
-    clips = await linked.count(source, objects, cut)
+    clips = await losses.count(source, objects, cut)
     await _publish(refs, objects, before, cut, {**_decided(cut, copier.needed), **noted})
     if copier.dropped is None:
         await _delete_all_but(objects, copier.needed)
@@ -152,7 +152,7 @@ async def _require_operations(base: Cut, cut: Cut, objects: Readable) -> None:
     """A restored store has an id of its own, and the secret of its backup."""
     if cut.store.secret != base.store.secret:
         raise WrongStore(f"it is a backup of store {base.store.id}, not of store {cut.store.id}")
-    if lost := await operations.lost_since(base, cut, objects):
+    if lost := await increments.lost_since(base, cut, objects):
         raise WrongStore(
             f"it holds writes that the store lacks ({len(lost):,}, such as the op id {lost[0]!r}), since the "
             f"store has gone back in time or was restored from another backup. {_KEEP}"

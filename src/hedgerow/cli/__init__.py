@@ -9,13 +9,12 @@ from typing import Any
 
 import click
 
-from hedgerow.cli.failure import report_failure
-from hedgerow.cli.interrupts import giving_up_on_ctrl_c
+from hedgerow.cli.failure import giving_up_on_ctrl_c, report_failure
 from hedgerow.errors import HedgerowError
 
 # name -> ("module:attribute" within this package, its line in `hedgerow --help`)
 COMMANDS = {
-    "branch": ("branch:branch", "Create, list, protect and delete branches."),
+    "branch": ("refs:branch", "Create, list, protect and delete branches."),
     "merge": ("refs:merge", "Merge one ref into a branch."),
     "pin": ("refs:pin", "Give a snapshot a permanent name, or list the pins."),
     "log": ("read:log", "List a ref's commits."),
@@ -26,7 +25,7 @@ COMMANDS = {
     "diff": ("changes:diff", "Show the rows and keys that differ between two refs."),
     "history": ("changes:history", "Show which commit gave a sample each of its values."),
     "ui": ("ui:ui", "Serve a page for listening to samples and reviewing merges."),
-    "copy": ("copy:copy", "Copy a pin to another store, with the same digest."),
+    "copy": ("backup:copy", "Copy a pin to another store, with the same digest."),
     "backup": ("backup:backup", "Copy the whole store, with its history, to a folder."),
     "restore": ("backup:restore", "Fill an empty store from a backup."),
     "import": ("corpus:import_", "Import a corpus from disk."),
@@ -38,12 +37,12 @@ COMMANDS = {
     "export": ("corpus:export", "Write a snapshot as Parquet, WebDataset, Lhotse or NeMo."),
     "enrich": ("enrich:enrich", "Compute the keys that samples are missing."),
     "status": ("status:status", "Show the nodes, each key's coverage and the runs under way."),
-    "du": ("du:du", "Show whose the disk is, by token, producer or ref."),
-    "gc": ("gc:gc", "Free all that no branch or pin holds."),
-    "check": ("check:check", "Verify every copy of all that is held."),
-    "accept-refs": ("accept:accept_refs", "Go on from refs that have gone back in time."),
-    "token": ("token:token", "Create, list and revoke a cluster's tokens."),
-    "restrict": ("restrict:restrict", "Let only some tokens read the refs under a prefix."),
+    "du": ("maintenance:du", "Show whose the disk is, by token, producer or ref."),
+    "gc": ("maintenance:gc", "Free all that no branch or pin holds."),
+    "check": ("maintenance:check", "Verify every copy of all that is held."),
+    "accept-refs": ("maintenance:accept_refs", "Go on from refs that have gone back in time."),
+    "token": ("access:token", "Create, list and revoke a cluster's tokens."),
+    "restrict": ("access:restrict", "Let only some tokens read the refs under a prefix."),
     "cluster": ("cluster:cluster", "Set up, start and stop a cluster."),
     "node": ("cluster:node", "Run one node of a cluster."),
     "bench": ("bench:bench", "Measure a store under the main job, checking every answer."),

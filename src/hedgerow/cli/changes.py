@@ -1,16 +1,17 @@
-"""`hedgerow diff` and `hedgerow history`."""
+"""The commands `diff` and `history`, and the words in which changes are shown."""
 
 from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterator
-from typing import Literal
+from os.path import commonprefix
+from typing import Any, Literal
 
 import click
 import pyarrow as pa
 
-from hedgerow import Commit, Origin, Review, Snapshot, Store
-from hedgerow.api.column_names import key_column
+from hedgerow import Change, Commit, Origin, Review, Snapshot, Store
+from hedgerow.api.limits import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import (
     describe,
@@ -22,8 +23,10 @@ from hedgerow.cli.output import (
     safe,
     signer,
 )
-from hedgerow.cli.review import sides
 from hedgerow.values import as_objects
+
+# ------------------------------------------------------------------------------------------------------------
+# `hedgerow diff` and `hedgerow history`.
 
 _CHANGES = {"added": "+", "removed": "-", "changed": "~"}
 _VALUE_CHARACTERS = 60
@@ -167,3 +170,33 @@ def _counts(batch: pa.RecordBatch) -> Iterator[tuple[str, str, int]]:
 
 def _signature(commit: Commit) -> str:
     return f"{commit.id}  {exact_time(commit.time)}  {signer(commit)}  op {exact(commit.op_id)}"
+
+
+# ------------------------------------------------------------------------------------------------------------
+# How a review's changes are put into words, for `diff --merge` and the page.
+
+
+def sides(change: Change, width: int) -> dict[str, list[str]]:
+    """For each column, its old and its new value, or the only one of a row or value that came or went."""
+    held = {"added": [change.new], "removed": [change.old]}.get(change.change, [change.old, change.new])
+    if change.producer and change.key:
+        held = [{key_column(change.producer, change.key): side} for side in held]
+    return {
+        name: _where_they_differ(
+            [_payload(it[name]) if name == "payload" else describe(it[name]) for it in held], width
+        )
+        for name in held[0]
+    }
+
+
+def _payload(named: dict[str, Any] | None) -> str:
+    return f"<{named['size']:,} bytes, {named['hash'][:8]}>" if named else describe(None)
+
+
+def _where_they_differ(texts: list[str], width: int) -> list[str]:
+    """Shortens long texts to the part around their first difference."""
+    if max(map(len, texts)) <= width:
+        return texts
+    shared = commonprefix(texts) if len(texts) > 1 else ""  # noqa: RUF071 (these are not paths)
+    stop = (start := max(0, len(shared) - width // 4)) + width
+    return ["..." * (start > 0) + text[start:stop] + "..." * (len(text) > stop) for text in texts]

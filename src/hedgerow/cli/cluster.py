@@ -11,7 +11,7 @@ import click
 
 from hedgerow.api.hosts import DEFAULT_PORT
 from hedgerow.api.release import VERSIONS
-from hedgerow.cli.interrupts import leave_ctrl_c_to_asyncio
+from hedgerow.cli.failure import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
 from hedgerow.cluster.map.changes import WeakerPromise, coded_from_the_start
 from hedgerow.cluster.map.first import first_map

@@ -12,14 +12,20 @@ from tqdm import tqdm
 
 from hedgerow import Store
 from hedgerow.cli.failure import EXIT_FAILED
-from hedgerow.cli.novelty import making_branch
-from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
+from hedgerow.cli.options import (
+    Callback,
+    json_option,
+    making_branch,
+    message_option,
+    new_store_option,
+    store_option,
+)
 from hedgerow.cli.output import describe_counts, echo_json, safe
-from hedgerow.client.links.buckets import SCHEME
+from hedgerow.client.links.sources import SCHEME
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
+from hedgerow.corpus.export import WORDS
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.times import UNITS
-from hedgerow.corpus.trimming import WORDS
 from hedgerow.corpus.types import FORCED_TYPES
 from hedgerow.corpus.writers import WRITERS
 

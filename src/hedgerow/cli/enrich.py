@@ -31,7 +31,7 @@ from hedgerow import (
     Store,
     Unavailable,
 )
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.cli.options import json_option, message_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.client.enrich import worker

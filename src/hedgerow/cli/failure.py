@@ -1,7 +1,11 @@
-"""The one place where an error becomes a message and an exit status."""
+"""How a command ends early: the message and exit status for an error, and what Ctrl-C does."""
 
 from __future__ import annotations
 
+import signal
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from os.path import commonprefix
 from typing import Any
 
@@ -9,6 +13,10 @@ import click
 
 from hedgerow.cli.output import JSON_MODE, describe, echo_json, exact, safe
 from hedgerow.errors import Conflict, EnrichmentFailed, LeftBehind, Unavailable
+from hedgerow.util import giving_up
+
+# ------------------------------------------------------------------------------------------------------------
+# The one place where an error becomes a message and an exit status.
 
 EXIT_FAILED = 1  # 2 is click's, for a mistyped command line
 EXIT_CONFLICT = 3
@@ -74,3 +82,37 @@ def _echo_conflict(conflict: Conflict) -> None:
         click.echo(f"... and {conflict.total - len(cells):,} more; --json lists up to 1,000.", err=True)
     if has_sides and all(cell["id"] and cell["key"] for cell in cells):
         click.echo("To choose a side, use `merge --prefer into|source`, or `attach --replace`.", err=True)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What Ctrl-C does during a command.
+
+
+@contextmanager
+def giving_up_on_ctrl_c() -> Iterator[None]:
+    """Before the command unwinds, since that waits for threads, and makes calls of its own."""
+    is_main = threading.current_thread() is threading.main_thread()
+    if not is_main or signal.getsignal(signal.SIGINT) is not signal.default_int_handler:
+        yield  # A shell has its background jobs ignore Ctrl-C.
+        return
+    signal.signal(signal.SIGINT, _interrupt)
+    try:
+        yield
+    except Unavailable:
+        if giving_up.watch()():
+            raise KeyboardInterrupt from None
+        raise
+    finally:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        giving_up.begin_anew()  # A program that called the command may go on.
+
+
+def leave_ctrl_c_to_asyncio() -> None:
+    """`asyncio.run` turns it into a cancel only if Python's own handler is in place."""
+    if signal.getsignal(signal.SIGINT) is _interrupt:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def _interrupt(*_: object) -> None:
+    giving_up.give_up_everything()
+    raise KeyboardInterrupt

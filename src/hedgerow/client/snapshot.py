@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api import limits
-from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.client import lineage
 from hedgerow.client.reading import display, failing, filters, players, scans, stale
 from hedgerow.client.reading.shuffle import buffers, default_buffer_rows

@@ -18,8 +18,7 @@ import aiohttp
 
 from hedgerow.cluster.map.entries import entry_ids
 from hedgerow.cluster.map.record import Map
-from hedgerow.cluster.node.folder import marked_id
-from hedgerow.cluster.node.forerunner import set_aside
+from hedgerow.cluster.node.folder import marked_id, set_aside
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.protocol import RESTART, Status, Supervisors

@@ -10,8 +10,7 @@ from functools import partial
 
 import msgspec
 
-from hedgerow.api.costs import LISTS_BYTES, Cost
-from hedgerow.api.request import Access, Request
+from hedgerow.api.request import LISTS_BYTES, Access, Cost, Request
 from hedgerow.collect import ledger, logparts, mark, sweep, unrecorded
 from hedgerow.collect.names import Names
 from hedgerow.engine.cells import index_check

@@ -8,8 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from hedgerow.api.costs import LISTS_BYTES, Cost
-from hedgerow.api.request import Access, Request
+from hedgerow.api.request import LISTS_BYTES, Access, Cost, Request
 from hedgerow.collect import ledger, logparts, mark
 from hedgerow.engine.coordination.delegation import Divided
 from hedgerow.engine.core import Engine

@@ -38,7 +38,7 @@ class Links(Protocol):
     def segments(self) -> Sequence[int]: ...
 
 
-class Mark:
+class Marker:
     def __init__(self, read: Callable[[str], Awaitable[Sequence[Links]]], may_spill: bool = False) -> None:
         self._read = read
         self.packs = Names(may_spill=may_spill)

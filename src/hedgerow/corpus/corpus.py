@@ -10,17 +10,17 @@ from dataclasses import replace
 from itertools import filterfalse, islice
 from pathlib import Path
 
-from hedgerow.corpus import dumps, editions, id_columns, mirror, partitions, versions
+from hedgerow.corpus import dumps, ids, mirror, partitions, payloads, versions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.ids import Repeats
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.known import KnownClips
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report, Span, recording_of
 from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, chosen_column, find_column, is_named_text
 from hedgerow.corpus.outside import Bounds
-from hedgerow.corpus.repeats import Repeats
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.corpus.times import UNITS
 from hedgerow.corpus.tree import anchored
@@ -85,8 +85,8 @@ class Corpus:
                 raise InvalidInput(
                     f"{source.path} leads to the hidden {real}; to read it, name it, or else use --skip"
                 )
-            if held.exists and not keys and id_columns.applies(source, self._reading):
-                id_columns.require_new(source, self._reading_of(source, final=False), held)
+            if held.exists and not keys and ids.applies(source, self._reading):
+                ids.require_new(source, self._reading_of(source, final=False), held)
             if keys and (column := _path_column(source, self._reading_of(source, final=False), held)):
                 self._reading.by_path[str(source.path)] = column
         self._types = Types(options.types, held)
@@ -222,10 +222,10 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
     own = [path] * path.is_file()
     with _unless_changed(own), reading_of(path):
         items = kind.read(path, reading)
-        if id_columns.applies(source, reading):
-            items = id_columns.renamed(items, path, reading)
+        if ids.applies(source, reading):
+            items = ids.renamed(items, path, reading)
         if reading.options.id_column:
-            items = id_columns.required(items, path, reading.options.id_column)
+            items = ids.required(items, path, reading.options.id_column)
         tables, read = None, list[str | Path]()
         for item in chunks(
             items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS
@@ -233,7 +233,7 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
             read += reading.used if tables is None else ()
             if isinstance(item, Chunk):
                 _require_same([*own, *(_archives(item) if reading.options.audio else ())])
-                tables = editions.tables_among(read) if tables is None else tables
+                tables = payloads.tables_among(read) if tables is None else tables
                 item = replace(item, tables=tables)
             all_used.extend(reading.used)
             reading.used.clear()

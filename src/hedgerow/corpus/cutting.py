@@ -1,4 +1,4 @@
-"""Cuts a part out of a recording, by the clock of a decoding from its start. See `journal/one-clock-for-audio.md`.
+"""Cuts a part out of a recording, and finds the damage that would shift it.
 
 A row with times gets that part of its recording as a WAV payload. Lossless audio keeps every bit, and lossy
 audio becomes 16-bit. Surround sound takes WAV's order of channels, unless the row numbers them. Times and
@@ -9,15 +9,17 @@ that cannot be cut exactly is reported, as is one that ends over 0.5 s after its
 from __future__ import annotations
 
 import io
+import math
 import re
 import struct
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import closing, nullcontext, suppress
+from itertools import chain
 from typing import Any
 
 import numpy as np
 
-from hedgerow.corpus import decoding, gaps, shelf
+from hedgerow.corpus import decoding, shelf, sound
 from hedgerow.corpus.model import BadRow, Segment
 from hedgerow.corpus.sound import (
     OVERSHOOT_S,
@@ -33,6 +35,9 @@ from hedgerow.corpus.sound import (
     opened,
     shape_of,
 )
+
+# ------------------------------------------------------------------------------------------------------------
+# Cuts a part out of a recording, by the clock of a decoding from its start. See `journal/one-clock-for-audio.md`.
 
 # An MP3 frame keeps up to 511 bytes in the frames before it, so decoding must start this much earlier.
 MP3_LEAD_FRAMES = 90 * 576
@@ -69,7 +74,7 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             return None
         first, frames, channels = place
         may_skip = not segment.by_seek and (not known or file.subtype in _LOSSY)
-        if may_skip and (first + frames) / shape.rate > once(gaps.first_gap, source):
+        if may_skip and (first + frames) / shape.rate > once(first_gap, source):
             raise BadRow("its recording is damaged before it ends, so it cannot be cut exactly")
         if segment.is_uncut:
             return None
@@ -84,7 +89,7 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
             known = None  # Of joined pieces, libsndfile reads only the first.
         try:
             is_exact = known and (file.subtype not in _LOSSY or file.format == "MP3")
-            if known and may_skip and file.format == "MP3" and (bare := gaps.without_long_padding(source)):
+            if known and may_skip and file.format == "MP3" and (bare := without_long_padding(source)):
                 with opened(bare)[0] as other:
                     samples = _as_sought(_sought(other, shape, first, frames), file, shape, first, frames)
             elif is_exact or (segment.by_seek and file is not None):
@@ -182,7 +187,7 @@ def _decoded(source: str | bytes, file: Any, shape: Shape, is_known: bool, first
     """From a decoding of the whole recording, since a seek may land elsewhere."""
     lengths = [shape.frames, (file if is_known else shape).frames]
     if is_known and file.format == "OGG":  # Of joined streams, libsndfile reads the first.
-        source = gaps.before_damage(source) or source
+        source = before_damage(source) or source
         lengths = [once(each, source).frames for each in (shape_of, _first_shape)]
     trimmed = once(_trimmed_frames, source) if is_known and file.subtype == "VORBIS" else 0
     if trimmed and shape.channels > 2:  # The two decoders order them differently.
@@ -288,3 +293,141 @@ def _wav(samples: Any, rate: int) -> bytes:
         "<4sI8sI16s4sI", b"RIFF", 36 + len(data), b"WAVEfmt ", 16, layout, b"data", len(data)
     )
     return header + bytes(data)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Finds where a block of zeros has taken the place of audio. Decoders pass over one, so all that follows comes early.
+#
+# Silence and padding are zeros too. But they do not lie where a packet should begin.
+
+_RUN_BYTES = len(decoding.ZEROS)
+_RUN, _LONG_RUN = re.compile(decoding.ZEROS), re.compile(bytes(256))
+_REACH_BYTES = 1 << 16
+_LONG_BYTES = 1000
+_NEVER_ZERO = "mp3", "mp2", "aac", "opus", "alac", "flac", "ac3", "eac3"
+_FRESH = rb"(?:\xff[\xf2\xf3\xfa\xfb\xe2\xe3]..\0|\xff[\xf4\xf5\xfc\xfd])"
+"""A frame that needs no earlier one, as none of MP2 does."""
+_PADDING = re.compile(rb"(?s)\0++(?=ID3|TAG|APE|%b)" % _FRESH)
+_UNTIMED = "mp3", "aac", "wav"
+"""Their packets are timed by counting them."""
+
+
+def first_gap(source: str | bytes) -> float:
+    """After how many seconds, or infinity."""
+    if (intact := before_damage(source)) is not None:
+        return sound.seconds_of(intact) or 0
+    with sound.mapped(source) as data, suppress(BadRow), closing(decoding.packets(source)) as packets:
+        if _RUN.search(view := memoryview(data)):
+            return _first_among(packets, view)
+    return math.inf
+
+
+def before_damage(source: str | bytes) -> bytes | None:
+    """None unless it fails a checksum. Then the pages of Ogg before the first bad one, and nothing of another kind."""
+    if not sound.once(sound.is_damaged, source):
+        return None
+    size = sound.once(_intact_bytes, source)
+    with sound.mapped(source) as data:
+        return bytes(data[:size])
+
+
+def _intact_bytes(source: str | bytes) -> int:
+    with sound.mapped(source) as data:
+        at, view = 0, memoryview(data)
+        while (body := at + 27) <= len(view) and bytes(view[at : at + 5]) == b"OggS\0":  # RFC 3533, 6
+            end = body + view[body - 1] + sum(view[body : body + view[body - 1]])
+            if end > len(view) or sound.is_damaged(bytes(view[at:end])):
+                break
+            at = end
+        return at
+
+
+def without_long_padding(mp3: str | bytes) -> bytes | None:
+    """None if it has none between its frames. libsndfile stops at a KiB of it, or loses a frame there."""
+    if len(spans := sound.once(_between_padding, mp3)) < 2:
+        return None
+    with sound.mapped(mp3) as data:
+        return b"".join(data[start:end] for start, end in spans)
+
+
+def _between_padding(mp3: str | bytes) -> list[tuple[int, int]]:
+    with sound.mapped(mp3) as data, suppress(BadRow), closing(decoding.packets(mp3)) as packets:
+        view = memoryview(data)
+        spans, start = [], len(view) - len(decoding.unpadded(view))
+        for packet in packets if _LONG_RUN.search(view, start) else ():
+            at = packet.pos or 0
+            if at > start and (end := len(view) - len(decoding.unpadded(view[at:]))) - at > _LONG_BYTES:
+                spans.append((start, at))
+                start = end
+        return [*spans, (start, len(view))]
+    return []
+
+
+def _first_among(packets: Iterator[Any], data: memoryview) -> float:
+    seconds, last, sound_bytes = 0.0, None, decoding.sound_bytes(data)
+    for packet in (each for each in packets if each.size):
+        if (packet.pos or 0) > sound_bytes or _is_zeroed(packet, last) or _follows_a_loss(packet, last, data):
+            return seconds if any(any(bytes(each)) for each in chain([packet], packets)) else math.inf
+        seconds += float((last.duration or 0) * last.time_base) if last else 0
+        last = packet
+    return math.inf
+
+
+def _is_zeroed(packet: Any, last: Any) -> bool:
+    body, is_framed = bytes(packet), packet.stream.container.format.name in _UNTIMED
+    if all(body[:3]) or packet.stream.codec_context.codec.canonical_name not in _NEVER_ZERO:
+        return False
+    if body[0]:
+        return is_framed and bool(_RUN.match(body, 2))
+    rest, before = body.lstrip(b"\0"), bytes(last or b"")
+    if is_framed and _PADDING.match(body) and not _fits_frames(len(body) - len(rest), rest, packet):
+        return False
+    return len(body) - len(rest) + len(before) - len(before.rstrip(b"\0")) >= _RUN_BYTES
+
+
+def _fits_frames(size: int, frame: bytes, packet: Any) -> bool:
+    """Whether so many bytes before this frame are what some more of its kind would take. Padding has any size."""
+    if not frame.startswith(b"\xff") or decoding.XING_FRAME.match(frame):
+        return False
+    each = (
+        float(packet.stream.codec_context.bit_rate or 0)
+        * float((packet.duration or 0) * packet.time_base)
+        / 8
+    )
+    each = each if abs(each - len(frame)) < 1 else len(frame)  # At some rates, every few have a byte more.
+    return abs(size - round(size / each) * each) < 1
+
+
+def _follows_a_loss(packet: Any, last: Any, data: memoryview) -> bool:
+    """Whether the demuxer passed over zeros to find it."""
+    kind = packet.stream.container.format.name
+    if kind in _UNTIMED and not last:
+        head = bytes(data[: packet.pos or 0])
+        return bool(_LONG_RUN.search(_before_audio(head))) and not _is_first(packet, head, data)
+    if kind == "aac":
+        return bool(
+            packet.pos - (end := last.pos + last.size) >= _RUN_BYTES and not data[end + 1] & data[end]
+        )
+    if kind not in ("asf", "mpegts") or packet.pos is None or packet.pts is None:
+        return False
+    due = (last.pts or 0) + 1.5 * (last.duration or 0) if last else 0
+    return packet.pts > due and bool(
+        _LONG_RUN.search(data, max(0, packet.pos - _REACH_BYTES), packet.pos + 256)
+    )
+
+
+def _is_first(packet: Any, head: bytes, data: memoryview) -> bool:
+    """Whether no frames can have lain between a tag and this one. That shows only if they all have one size."""
+    hole, frame = len(decoding.untagged(memoryview(head))), bytes(packet)
+    if len(head) - hole <= 10 or not re.match(_FRESH, frame, re.S) or _fits_frames(hole, frame, packet):
+        return False
+    with closing(decoding.packets(bytes(data[len(head) : len(head) + _REACH_BYTES]))) as packets:
+        return len({bytes(each)[2] >> 4 for each in packets if each.size >= len(frame) // 8}) == 1
+
+
+def _before_audio(head: bytes) -> bytes:
+    """What precedes the first packet, less headers, tags and padding."""
+    rest = memoryview(head.partition(b"data")[2][4:] if head.startswith(b"RIFF") else head)
+    while (padding := _PADDING.match(rest)) or len(decoding.untagged(rest)) < len(rest):
+        rest = rest[padding.end() :] if padding else decoding.untagged(rest)
+    return bytes(rest).rstrip(b"\0")

@@ -8,10 +8,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow.api.column_names import SUPERSEDES
+from hedgerow.api.limits import SUPERSEDES
 from hedgerow.corpus import places, sound
-from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.json_values import cells_of
 from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import DURATION_KEY, PLACE_COLUMNS, TIME_COLUMNS_KEY, chosen_column
 

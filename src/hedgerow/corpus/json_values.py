@@ -1,4 +1,4 @@
-"""Arrow values of any type as JSON holds them, and back, with nothing lost."""
+"""Arrow values as plain ones: as JSON holds them, and as rows that can be compared."""
 
 from __future__ import annotations
 
@@ -12,8 +12,13 @@ import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
-from hedgerow.values.decimals import as_decimal
+from hedgerow import values
+from hedgerow.format.payloads import key_of
+from hedgerow.values.conversion import as_decimal
 from hedgerow.values.logical import bare_type
+
+# ------------------------------------------------------------------------------------------------------------
+# Arrow values of any type as JSON holds them, and back, with nothing lost.
 
 _DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 _Convert = Callable[[Any], Any]
@@ -140,3 +145,27 @@ def _instants(kind: pa.DataType) -> tuple[_Convert, _Convert]:
         return whole + (f".{fraction}" if fraction.strip("0") else "") + after
 
     return write, lambda text: int(np.datetime64(before + text.removesuffix("Z"), unit).astype(np.int64))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Rows as plain values, so that a file's can be compared with the branch's.
+
+Cells = dict[str, Any]
+_NAME_BYTES = 16
+
+
+def cells_of(table: pa.Table | pa.RecordBatch) -> list[Cells]:
+    """Each row's values as JSON has them, with a digest in the place of its payload."""
+    columns = []
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        parts = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
+        if name == "payload" and column.type == pa.binary():
+            columns.append([digest(cell.as_buffer()) for part in parts for cell in part])
+        else:
+            columns.append([value for part in parts for value in to_json(values.canonical(part))])
+    return [dict(zip(table.column_names, row, strict=True)) for row in zip(*columns, strict=True)]
+
+
+def digest(data: bytes | pa.Buffer | None) -> bytes | None:
+    """Its value name."""
+    return None if data is None else key_of(memoryview(data).cast("B"))[:_NAME_BYTES]

@@ -8,25 +8,26 @@ from __future__ import annotations
 import math
 import os
 import re
-from collections.abc import Container, Iterable, Iterator
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
-from typing import NamedTuple
+from operator import itemgetter
+from typing import Literal, NamedTuple
 
 import msgspec
 import pyarrow as pa
 
 from hedgerow.corpus import text, tree
-from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.detect import Source
 from hedgerow.corpus.held import Held, in_parts
+from hedgerow.corpus.json_values import Cells, cells_of
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Audio, Chunk, Head, Problem, Reading, Segment, recording_of
 from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
 from hedgerow.corpus.outside import Bounds
-from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.spellings import SAME_WITHIN_S, Match, Spellings
+from hedgerow.corpus.payloads import digests, shape_of
 from hedgerow.corpus.times import span_columns, start_column, start_of, states_its_unit
 from hedgerow.errors import InvalidInput
 from hedgerow.format import recordings
@@ -487,3 +488,37 @@ def _start(cells: Cells) -> object:
 @lru_cache(64)
 def _start_column(names: tuple[str, ...]) -> str:
     return start_column(names) or ""
+
+
+# ------------------------------------------------------------------------------------------------------------
+# An id holds a part's times as its table wrote them, without their unit. This finds the ids that may mean one part.
+
+SAME_WITHIN_S = 0.001  # the coarsest unit
+Match = Literal["part", "start"]
+"""Both times agree in one unit, or only the first sample does, which may be chance."""
+_spelled_start = itemgetter(0)
+
+
+class Spellings:
+    def __init__(self, times_under: Callable[[str], Iterable[tuple[float, float | None, str]]]) -> None:
+        """That gives the start, the duration and the id of each part of the recording of a name."""
+        self._parts = lru_cache(64)(lambda name: sorted(times_under(name), key=_spelled_start))
+        self._shape = lru_cache(8)(shape_of)
+
+    def of(self, segment: Segment, name: str) -> dict[str, Match]:
+        found: dict[str, Match] = {}
+        if not (parts := self._parts(name)) or not (shape := self._shape(segment.recording)):
+            return found
+        for units in 1, 1000, shape.rate:  # in a second
+            first = bisect_left(parts, (segment.start - SAME_WITHIN_S) * units, key=_spelled_start)
+            last = bisect_right(parts, (segment.start + SAME_WITHIN_S) * units, key=_spelled_start)
+            for start, duration, sample in parts[first:last]:
+                if (
+                    duration
+                    and segment.duration
+                    and abs(duration / units - segment.duration) <= SAME_WITHIN_S
+                ):
+                    found[sample] = "part"
+                elif abs(start / units - segment.start) * shape.rate < 1:
+                    found.setdefault(sample, "start")
+        return found

@@ -17,7 +17,7 @@ from itertools import islice
 from typing import Self
 
 from hedgerow.client.links import sources
-from hedgerow.client.links.buckets import SCHEME, Bucket
+from hedgerow.client.links.sources import SCHEME, Bucket
 from hedgerow.corpus import versions
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow

@@ -15,7 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import IO
 
-from hedgerow.client.links.buckets import SCHEME
+from hedgerow.client.links.sources import SCHEME
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.corpus import tree, versions
 from hedgerow.corpus.detect import expand

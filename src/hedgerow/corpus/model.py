@@ -222,7 +222,7 @@ class Chunk:
     origins: Sequence[
         Span | None
     ] = ()  # once audio is read to be linked, where a file has each payload as it is
-    tables: Sequence[str] = ()  # the files that describe all its rows; see `editions`
+    tables: Sequence[str] = ()  # the files that describe all its rows; see `payloads.require_same`
     files: Sequence[Sequence[str]] = ()  # those of each `Row`, or none at all
 
     def is_untyped(self, name: str) -> bool:

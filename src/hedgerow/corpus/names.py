@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Container, Iterable
 
-from hedgerow.api.column_names import PLACE_COLUMNS as PLACE_COLUMNS
+from hedgerow.api.limits import PLACE_COLUMNS as PLACE_COLUMNS
 from hedgerow.ordering import DURATION_KEY as DURATION_KEY
 
 # In order of preference.

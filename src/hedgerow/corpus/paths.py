@@ -13,8 +13,8 @@ import pyarrow.compute as pc
 
 from hedgerow import Snapshot
 from hedgerow.corpus import tree
-from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.json_values import Cells, cells_of
 from hedgerow.corpus.names import AUDIO_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.places import timing
 from hedgerow.corpus.sound import ROUNDING_S, WHOLE_WITHIN_S

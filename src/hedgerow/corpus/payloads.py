@@ -14,15 +14,16 @@ from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import replace
 from functools import partial
+from itertools import chain, islice
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.client.links.patience import may_pass
-from hedgerow.corpus import cutting, editions, mirror, packing, shelf, sound, versions
+from hedgerow.client.links.sources import may_pass
+from hedgerow.corpus import cutting, mirror, packing, shelf, sound, versions
 from hedgerow.corpus._files import read_files
-from hedgerow.corpus.cells import cells_of
+from hedgerow.corpus.json_values import cells_of
 from hedgerow.corpus.model import (
     Audio,
     BadRow,
@@ -44,7 +45,6 @@ from hedgerow.util import giving_up
 from hedgerow.util.threads import Pool
 
 T = TypeVar("T")
-
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
 LARGE_BYTES = 16 << 20  # audio of more than this is read on its turn, and not ahead
 MAX_PAYLOAD_BYTES = 1 << 30
@@ -131,7 +131,7 @@ def _load_piece(chunk: Chunk, bounds: Bounds, with_origins: bool, on_turn: bool 
                 break
         payloads = _as_column(values)
     loaded = chunk.take(kept) if problems else chunk[: len(payloads)]
-    editions.require_same(loaded)
+    require_same(loaded)
     if with_origins:
         origins = [None if row in cut else _origin(audio) for row, audio in enumerate(loaded.audio)]
         loaded = replace(loaded, origins=origins)
@@ -425,3 +425,49 @@ def _run(command: str) -> Iterator[bytes]:
         said = done.stderr.decode(errors="replace").strip()[-200:]
         raise BadRow(f"its command failed with status {done.returncode}: {said}")
     yield _read(done.stdout)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Detecting a corpus that is republished during an import. A clip is read long after its transcript, and may by
+# then belong to another edition.
+#
+# So the files that describe it are looked at again, once it has been read. A clip with files of its own is first seen
+# along with them, and looked at again too.
+
+_MOST_TABLES = 9
+
+
+def tables_among(files: Iterable[object]) -> list[str]:
+    """For `Chunk.tables`. Of the files that a reader opens for its first rows, those that may describe all."""
+    return _noted(islice(filter(_may_describe, dict.fromkeys(map(str, files))), _MOST_TABLES))
+
+
+def own_files(clip: Recording, sidecars: Iterable[str]) -> list[str]:
+    """For `Row.files`, before the sidecars are read. A bucket's listing has already shown their versions."""
+    clips = _noted([clip] if isinstance(clip, str) and not mirror.of(clip) else [])
+    return clips + [file for file in sidecars if not mirror.of(file)]
+
+
+def require_same(chunk: Chunk) -> None:
+    for file in chain(chunk.tables, *chunk.files):
+        try:
+            if (found := mirror.of(file)) and os.path.getsize(file):
+                mirror.get(found[1], 0, 1)
+            else:
+                versions.stat(file)
+        except OSError as error:
+            raise versions.unreadable(file, error) from None
+
+
+def _noted(files: Iterable[str]) -> list[str]:
+    """Those that are there. Reading any other will say what is wrong."""
+    found = []
+    for file in files:
+        with suppress(OSError, ValueError):
+            versions.stat(file)
+            found.append(file)
+    return found
+
+
+def _may_describe(file: str) -> bool:
+    return not (is_audio_file(file) or mirror.remote(file)) and os.path.isfile(file)

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
-from hedgerow.corpus import containers, decoding
+from hedgerow.corpus import decoding
 from hedgerow.corpus._lengths import measure
 from hedgerow.corpus.model import BadRow
 
@@ -102,7 +102,7 @@ def _measured(data: Any, verifies: bool = False) -> np.ndarray:
 
 def _counted(data: Any) -> tuple[float, bool]:
     found, view = _measured(data), memoryview(data).cast("B")
-    return float(found[0]) or containers.amr_seconds(view), found[1] < 0 or containers.is_cut_short(view)
+    return float(found[0]) or decoding.amr_seconds(view), found[1] < 0 or decoding.is_cut_short(view)
 
 
 def identity(source: str | bytes) -> Hashable:
@@ -235,7 +235,7 @@ def from_its_header(source: str | bytes) -> bytes | None:
     if not (first := once(decoding.first_frame_at, source)):
         return None
     with mapped(source) as data:
-        tag = len(data) - len(containers.untagged(memoryview(data)))
+        tag = len(data) - len(decoding.untagged(memoryview(data)))
         header = decoding.XING_FRAME.search(data, max(tag, first - _MP3_FRAME_BYTES), first + 42)
         return bytes(data[header.start() :]) if header and header.start() > tag else None
 

@@ -23,17 +23,20 @@ from __future__ import annotations
 import math
 import re
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from contextvars import copy_context
 from dataclasses import replace
 from datetime import date, timedelta
 from functools import lru_cache
+from itertools import islice
 from typing import Any, NamedTuple
 
 import msgspec
 import pyarrow as pa
 
-from hedgerow.corpus import sound
+from hedgerow.client.reading.streams import prefetch
+from hedgerow.corpus import mirror, sound
 from hedgerow.corpus.model import (
     Audio,
     BadRow,
@@ -48,8 +51,8 @@ from hedgerow.corpus.model import (
     recording_of,
 )
 from hedgerow.corpus.names import SECONDS_COLUMNS, chosen_column, words_of
-from hedgerow.corpus.payloads import shape_or_fault
-from hedgerow.corpus.shapes import Shapes
+from hedgerow.corpus.payloads import shape_of, shape_or_fault
+from hedgerow.corpus.sound import Shape
 
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
@@ -466,3 +469,40 @@ def _span(row: Timed, unit: str, rate: int) -> tuple[float, float | None]:
     if row.end:
         return start, round(_seconds(row.end, row.start.unit or unit, rate) - start, 9)
     return start, _seconds(row.duration, unit, rate) if row.duration else None
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Measures the recordings that a first pass asks about. Those that must be decoded for it are taken several at once.
+
+_AT_ONCE = 8
+_DECODED = ".m4a", ".mp4", ".aac", ".webm", ".mka", ".mkv", ".wma"
+
+
+class Shapes:
+    def __init__(self) -> None:
+        self._expected: Iterator[str] = iter(())
+        self._known: dict[Recording, Shape | None] = {}
+
+    def expect(self, audio: Iterable[Audio]) -> None:
+        """Those that may be asked about next, in order."""
+        self._expected = _decoded_among(audio)
+
+    def of(self, recording: Recording) -> Shape | None:
+        if recording not in self._known:
+            if not (_is_decoded(recording) and str(recording) in self._expected):
+                return shape_of(recording)
+            files, context = [recording, *islice(self._expected, _AT_ONCE - 1)], copy_context()
+            shapes = prefetch(lambda each: context.copy().run(shape_of, each), files, _AT_ONCE)
+            self._known = dict(zip(files, shapes, strict=True))
+        return self._known[recording]
+
+
+def _decoded_among(audio: Iterable[Audio]) -> Iterator[str]:
+    yield from dict.fromkeys(map(str, filter(_is_decoded, map(recording_of, audio))))
+
+
+def _is_decoded(recording: object) -> bool:
+    """Those of a bucket would each need room on the shelf."""
+    return (
+        isinstance(recording, str) and recording.lower().endswith(_DECODED) and not mirror.remote(recording)
+    )

@@ -14,7 +14,7 @@ from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
 
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Retries
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow
 from hedgerow.errors import SourceChanged
@@ -26,7 +26,7 @@ LASTING = (*ABSENT, errno.EACCES, errno.EPERM, errno.EISDIR, errno.EINVAL)
 
 
 class _Seen:
-    def __init__(self, versions: Lookup, patience: Patience) -> None:
+    def __init__(self, versions: Lookup, patience: Retries) -> None:
         self.versions, self.has_failures, self.patience = versions, False, patience
 
 
@@ -37,7 +37,7 @@ _seen: ContextVar[_Seen | None] = ContextVar("seen", default=None)
 def noting(timeout: float) -> Iterator[None]:
     """For one import. Its threads need a copy of this context."""
     with Lookup() as versions:
-        before = _seen.set(_Seen(versions, Patience(timeout)))
+        before = _seen.set(_Seen(versions, Retries(timeout)))
         try:
             yield
         finally:
@@ -86,8 +86,8 @@ def unreadable(source: object, error: OSError) -> SourceChanged:
     return SourceChanged(cause, place=str(source))
 
 
-def patience() -> Patience:
-    return seen.patience if (seen := _seen.get()) else Patience(0)
+def patience() -> Retries:
+    return seen.patience if (seen := _seen.get()) else Retries(0)
 
 
 def patiently(path: object, read: Callable[[], T]) -> T:

@@ -6,6 +6,8 @@ import os
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from dataclasses import replace
+from functools import lru_cache
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -13,11 +15,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
-from hedgerow.api.column_names import IMPORTER, OMITTED
+from hedgerow.api.limits import IMPORTER, OMITTED
 from hedgerow.client import lineage
 from hedgerow.client.admin import links
-from hedgerow.client.links.buckets import SCHEME
+from hedgerow.client.links import sources
 from hedgerow.client.links.fetching import READS_AT_ONCE
+from hedgerow.client.links.sources import SCHEME
 from hedgerow.client.op_ids import signed
 from hedgerow.corpus import mirroring, shelf, versions
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
@@ -30,15 +33,16 @@ from hedgerow.corpus.corrections import (
 )
 from hedgerow.corpus.durations import of_unknown_length, unknown_lengths_note, were_changed, with_keys
 from hedgerow.corpus.held import Held
+from hedgerow.corpus.ids import NotAnId
 from hedgerow.corpus.inventory import NAMES_SHOWN
-from hedgerow.corpus.linking import Linker, with_links
 from hedgerow.corpus.mirror import Mirror
-from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
+from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Span, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.paths import ids_of, other_ids, require_same_parts
 from hedgerow.corpus.payloads import with_payloads
-from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound, SourceChanged
+from hedgerow.format.links import LINK, Link
+from hedgerow.format.payloads import KEY_BYTES
 from hedgerow.service.messages import ImportRows
 from hedgerow.util.threads import Pool
 
@@ -405,3 +409,57 @@ def _write_rows(branch: Branch, table: pa.Table, how: _How) -> _Written:
             step = CONFLICTS_LISTED if conflict.total > len(conflict.cells) else len(rows)
             todo += [rest[at : at + step] for at in reversed(range(0, len(rest), step))]
     return _Written(commits, refused, stored)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Giving rows links in the place of the payloads that were just read for them.
+
+_UNKNOWN = bytes(KEY_BYTES)
+
+
+class Linker:
+    def __init__(self, mirror: Mirror) -> None:
+        if not mirror.places():
+            raise InvalidInput(
+                "the store has no place to link to: name one with `hedgerow link add NAME PLACE`"
+            )
+        self._mirror, self._real = mirror, lru_cache(4096)(os.path.realpath)
+        self._roots = {
+            name: root if root.startswith(SCHEME) else self._real(root)
+            for name, root in mirror.places().items()
+        }
+
+    def placed(self, items: Iterable[Chunk | Problem]) -> Iterator[Chunk | Problem]:
+        """Gives each origin as a place's name and a path in that. A row whose file is in no place is left out."""
+        for item in items:
+            if isinstance(item, Problem):
+                yield item
+                continue
+            origins, causes = list(item.origins), {}
+            for row, origin in enumerate(item.origins):
+                if not origin:
+                    continue
+                if found := sources.place_of(location := self._location(origin.path), self._roots):
+                    origins[row] = Span("/".join(found), origin.offset, origin.size)
+                else:
+                    causes[row] = (
+                        f"its audio has no plain path in a named place: {location}; see `hedgerow link add`"
+                    )
+            yield from replace(item, origins=origins).without(causes) if item else [item]
+
+    def _location(self, path: str) -> str:
+        if url := self._mirror.url(path):
+            return url
+        folder, name = os.path.split(path)
+        return os.path.realpath(path) if os.path.islink(path) else os.path.join(self._real(folder), name)
+
+
+def with_links(chunk: Chunk) -> Chunk:
+    """For a chunk that was `placed`. The upload, which hashes the payloads, fills in the keys."""
+    links = [
+        each and Link(_UNKNOWN, *each.path.partition("/")[::2], each.offset).encode()
+        for each in chunk.origins
+    ]
+    if not any(links) or "payload" not in chunk.table.column_names:
+        return chunk
+    return replace(chunk, table=chunk.table.append_column(LINK, pa.array(links, pa.binary())))

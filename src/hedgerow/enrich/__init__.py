@@ -5,6 +5,6 @@ Start at `protocol`, then `run`, which has the coordinator's rules. Each layer a
 
     client.enrich               a worker
     service.handlers.enrich     its requests, which find the missing rows with `engine.reading.gaps`
-    cluster.home.enrich         the coordinator in a cluster; `folder.coordinator` is that of a folder
+    cluster.home.enrich         the coordinator in a cluster; `folder.coordination` is that of a folder
     cli.enrich                  worker processes
 """

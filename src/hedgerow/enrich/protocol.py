@@ -8,10 +8,9 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
-from hedgerow.api.costs import LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.api.limits import MAX_WRITE_BYTES
-from hedgerow.api.request import Access, Position, Request
+from hedgerow.api.request import LISTS_BYTES, NAMES_BYTES, Access, Cost, Position, Request
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 

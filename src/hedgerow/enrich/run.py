@@ -1,4 +1,4 @@
-"""The coordinator's rules for one run. There is no I/O here, and the state can be pickled.
+"""The coordinator's rules for one run, and its state as bytes. There is no I/O here.
 
 A *pass* covers one commit. Workers survey it, newest rows first, and what they find is leased out in batches.
 Its stale rows are found meanwhile, one page after another.
@@ -7,10 +7,14 @@ workers to list their leases, and then starts another pass around them.
 If the branch undid anything during a pass, its surveys are made again at the end, to count what is still missing.
 """
 
+import io
+import pickle
 from bisect import bisect_left, bisect_right, insort
 from collections import OrderedDict, deque
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -34,6 +38,9 @@ from hedgerow.enrich.protocol import (
     Verdict,
 )
 from hedgerow.format.claims import I64
+
+# ------------------------------------------------------------------------------------------------------------
+# The coordinator's rules for one run. There is no I/O here, and the state can be pickled.
 
 MAX_ERRORS = 3
 """How often `fn` may raise on a sample that it is given alone."""
@@ -330,3 +337,40 @@ class Run:
 
 def _holds_a_suspect(worker: _Worker) -> bool:
     return any(isinstance(task, Batch) and task.deaths >= SUSPECT_DEATHS for task in worker.leases.values())
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A run's state as bytes, for a folder's file or for the node that takes the run over.
+
+STATE_VERSION = 2
+"""It rises when a run's state changes shape, so that two releases leave each other's states alone."""
+_STATE_CLASSES = {
+    Run.__module__: ("Run", "_Worker"),
+    DeadLinks.__module__: ("DeadLinks", "Misses"),
+    LeaseClock.__module__: ("LeaseClock",),
+    Sync.__module__: ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
+    "collections": ("OrderedDict", "deque"),
+    "datetime": ("datetime", "timedelta", "timezone"),
+}
+"""Only leases are kept, so a state that names a class which has since moved just starts its run afresh."""
+
+
+class _StateOnly(pickle.Unpickler):
+    """Whoever can write a state must not be able to run code in its readers."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        if name not in _STATE_CLASSES.get(module, ()):
+            raise pickle.UnpicklingError(f"{module}.{name} is not part of a run")
+        return super().find_class(module, name)
+
+
+def save(run: Run) -> bytes:
+    return pickle.dumps(run)
+
+
+def restore(state: bytes) -> Run | None:
+    """None for anything but a whole state."""
+    with suppress(Exception):
+        if isinstance(run := _StateOnly(io.BytesIO(state)).load(), Run):
+            return run
+    return None

@@ -1,14 +1,18 @@
-"""Opening a store's folder, and noticing when it is no longer what was opened."""
+"""Opening a store's folder, running its collector, and noticing when it is no longer what was opened."""
 
 import asyncio
 import errno
 import os
+import threading
+from collections.abc import Callable
 from contextlib import suppress
+from multiprocessing.util import Finalize
 from pathlib import Path
 from time import monotonic
 
-from hedgerow.backup.sealed import SealedObjects, SealedRefs
+from hedgerow.backup.destination import SealedObjects, SealedRefs
 from hedgerow.collect import epochs
+from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
@@ -16,10 +20,8 @@ from hedgerow.engine.identity import Identity
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.errors import InvalidInput, Unavailable, WrongStore
-from hedgerow.folder import collecting
 from hedgerow.folder.ballast import BallastedObjects
-from hedgerow.folder.board import FolderBoard
-from hedgerow.folder.coordinator import FolderCoordinator
+from hedgerow.folder.coordination import FolderBoard, FolderCoordinator
 from hedgerow.format import records
 from hedgerow.index import histories
 from hedgerow.index.feed import Feed
@@ -29,6 +31,10 @@ from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.mounts import may_write, private_folder, working_folder
 from hedgerow.storage.syncing import make_folder
+from hedgerow.util.tasks import spawn
+
+# ------------------------------------------------------------------------------------------------------------
+# Opening a store's folder, and noticing when it is no longer what was opened.
 
 BACKUP_LOCK = "backup.lock"
 CACHE_BYTES = 2 << 30
@@ -132,7 +138,7 @@ class OpenFolder:
 
     def start_collector(self) -> None:
         if not (self._collecting or self.engine.role) and may_write(self._path):
-            self._collecting = collecting.start(self.engine, self._is_there)
+            self._collecting = start_collector(self.engine, self._is_there)
 
     async def close(self) -> None:
         """Let go of all that would keep its memory and its files."""
@@ -191,3 +197,30 @@ async def _check_place(path: Path, objects: FolderObjects) -> None:
 
 def _index_folder(path: Path, found: Identity) -> Path:
     return path / "index" / found.history.mark.history
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A folder's collector, which runs in a program that may end at any time.
+
+EXIT_SECONDS = 30.0
+
+
+def start_collector(engine: Engine, wanted: Callable[[], bool]) -> asyncio.Task[None]:
+    """The program's exit waits for what was overdue, or a folder that only short ones use would never be collected."""
+    collector, is_over = Collector(engine), threading.Event()
+    running, first_turn = spawn(collector.run(wanted=wanted)), spawn(collector.finish_first_turn())
+
+    def wait() -> None:
+        with suppress(KeyboardInterrupt):  # The refs have yet to be closed.
+            is_over.wait(EXIT_SECONDS)
+
+    at_exit = Finalize(None, wait, exitpriority=0)
+
+    def stop_waiting(_: object) -> None:
+        first_turn.cancel()
+        at_exit.cancel()
+        is_over.set()
+
+    running.add_done_callback(stop_waiting)
+    first_turn.add_done_callback(stop_waiting)
+    return running

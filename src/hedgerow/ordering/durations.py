@@ -13,8 +13,7 @@ from pyarrow import types
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, U64
 from hedgerow.ordering import DURATION_KEY
-from hedgerow.ordering.permutations import noise
-from hedgerow.ordering.stream import Stream
+from hedgerow.ordering.stream import Stream, noise
 
 Seconds = NDArray[np.float64]
 

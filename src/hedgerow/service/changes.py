@@ -2,10 +2,8 @@
 
 import msgspec
 
-from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
-from hedgerow.api.differences import MergePolicy, Merging, Origin, Part
-from hedgerow.api.outcomes import Failure
-from hedgerow.api.request import Request
+from hedgerow.api.outcomes import Failure, MergePolicy, Merging, Origin, Part
+from hedgerow.api.request import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost, Request
 from hedgerow.format.change import Counts
 
 

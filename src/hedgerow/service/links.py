@@ -2,8 +2,7 @@
 
 from typing import NamedTuple
 
-from hedgerow.api.costs import DATA_BYTES, NAMES_BYTES, Cost
-from hedgerow.api.request import Access, Position, Request
+from hedgerow.api.request import DATA_BYTES, NAMES_BYTES, Access, Cost, Position, Request
 
 
 class Place(NamedTuple):

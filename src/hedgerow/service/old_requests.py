@@ -8,8 +8,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from hedgerow.api.costs import DATA_BYTES, Cost
-from hedgerow.api.request import Request
+from hedgerow.api.request import DATA_BYTES, Cost, Request
 from hedgerow.service import questions
 from hedgerow.values import Data
 

@@ -13,8 +13,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.api.costs import NAMES_BYTES, Cost
-from hedgerow.api.request import Request
+from hedgerow.api.request import NAMES_BYTES, Cost, Request
 from hedgerow.enrich.protocol import ReadGaps
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64

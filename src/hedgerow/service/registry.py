@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from hedgerow.api.access import Caller
 from hedgerow.api.request import Request
-from hedgerow.backup import filling
+from hedgerow.backup import restoring
 from hedgerow.backup.protocol import Transfer
 from hedgerow.collect.keys import Overtaken
 from hedgerow.engine.core import Engine
@@ -48,7 +48,7 @@ async def serve(
     """Every request comes this way, on a cluster and in a folder, so none escapes the rules of access."""
     permit = caller.admit(request)
     if engine.role == records.RESTORING and not isinstance(request, Transfer):
-        await filling.refuse(engine)
+        await restoring.refuse(engine)
     if caller.barred:
         await screen(engine, caller, request)
     if type(request) not in _handlers:

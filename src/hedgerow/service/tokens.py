@@ -7,8 +7,7 @@ from typing import Annotated, TypeAlias, TypeVar
 import msgspec
 
 from hedgerow.api.access import Caller
-from hedgerow.api.costs import NAMES_BYTES, Cost
-from hedgerow.api.request import Access, Position, Request
+from hedgerow.api.request import NAMES_BYTES, Access, Cost, Position, Request
 from hedgerow.format.records import TOKEN
 
 T = TypeVar("T")

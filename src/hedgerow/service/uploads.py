@@ -4,9 +4,8 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.outcomes import Outcome
-from hedgerow.api.request import Access, Request
+from hedgerow.api.request import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Access, Cost, Request
 from hedgerow.format.keyed_rows import Promise
 from hedgerow.service.messages import ImportRows
 

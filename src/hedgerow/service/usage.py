@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from hedgerow.api.costs import NAMES_BYTES, Cost
+from hedgerow.api.request import NAMES_BYTES, Cost
 from hedgerow.service.tokens import ForAdmins
 
 

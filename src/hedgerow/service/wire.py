@@ -12,9 +12,9 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.api.release import RELEASE
+from hedgerow.api.request import LISTS_BYTES
 from hedgerow.errors import InvalidInput
 from hedgerow.service import arrow_streams, light_columns
 from hedgerow.service.messages import Attach, ImportRows

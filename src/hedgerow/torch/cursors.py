@@ -1,7 +1,9 @@
-"""Where a dataset's next pass starts, in memory that a rank shares with its loader's workers."""
+"""The positions of a dataset's passes, and the shared memory in which a rank and its loader's workers exchange them."""
 
+import hashlib
 import math
 import os
+import pickle
 import threading
 import time
 from collections.abc import Iterator
@@ -11,11 +13,15 @@ from typing import NamedTuple
 from weakref import WeakSet
 
 import numpy as np
+import torch
 import torch.utils.data
 
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
-from hedgerow.torch.callers import calling_fetcher, calling_loader
+from hedgerow.torch.callers import Caller, calling_fetcher, calling_loader
+
+# ------------------------------------------------------------------------------------------------------------
+# Where a dataset's next pass starts, in memory that a rank shares with its loader's workers.
 
 _MOST_WORKERS = 1024
 _POINTS_KEPT = 64
@@ -185,3 +191,102 @@ def _after_fork() -> None:
 
 
 os.register_at_fork(after_in_child=_after_fork)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What a trainer tells a pass of its training loader, and what the pass answers.
+
+
+class Pass(NamedTuple):
+    """Where one began, and how it was read."""
+
+    epoch: int
+    start: int
+    ranks: int
+    workers: int
+    is_direct: int
+    """Whether the trainer's steps took the dataset's items in their order, so that a count of them is a place."""
+    stride: int
+    """How much `start` grows with each step of its loader. It is 0 where a sampler has the order."""
+    identity: int = 0
+    """A checksum of all that decides the items, beside the epoch."""
+    rank: int = 0
+
+
+class Position(NamedTuple):
+    """Where the trainer is."""
+
+    epoch: int
+    outdated: int
+    """The time before which a choice of an earlier epoch no longer counts."""
+    is_before_a_step: bool = False
+    """Of this epoch, in this process. Lightning begins passes that it never reads, and those use up no `seek`."""
+    resumed: Pass | None = None
+    """Where the checkpoint left a direct dataset."""
+    is_direct: bool = False
+    """Whether its steps are a dataset's own items, or a plain `DataLoader`'s batches of them."""
+
+    def place(self, point: Point, is_explicit: bool) -> tuple[int, int]:
+        """The epoch and start of a pass."""
+        if point.epoch < self.epoch and (not is_explicit or point.chosen < self.outdated):
+            point = Point(self.epoch)
+        return (self.resumed if self.resumed and not point.start else point)[:2]
+
+
+def checksum(*plain: object) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(plain).encode(), digest_size=7).digest(), "big")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Memory that a rank shares with the workers of one loader, however long they persist.
+
+_BRIEFS_KEPT = 8
+"""A worker may be reading one while the rank writes the next."""
+_BRIEF_BYTES = 1024
+_MOST_NOTES = 256
+
+
+class Brief(NamedTuple):
+    """What the rank knew as a loader began a pass."""
+
+    time: int
+    caller: Caller
+    position: Position | None
+
+
+class Line:
+    """The rank briefs the workers before each pass, and they note where their datasets began."""
+
+    def __init__(self, workers: int) -> None:
+        self._told = shared_zeros(torch.int64, 1)
+        self._briefs = shared_zeros(torch.uint8, _BRIEFS_KEPT, _BRIEF_BYTES)
+        self._open = shared_zeros(torch.int64, workers)
+        # Each note follows the time of its brief.
+        self._notes = shared_zeros(torch.int64, workers, _MOST_NOTES, 1 + len(Pass._fields))
+
+    @property
+    def brief(self) -> Brief:
+        brief: Brief = pickle.loads(self._briefs.numpy()[int(self._told) % _BRIEFS_KEPT].tobytes())
+        return brief
+
+    def tell(self, brief: Brief) -> None:
+        said = pickle.dumps(brief)
+        self._briefs.numpy()[(int(self._told) + 1) % _BRIEFS_KEPT, : len(said)] = memoryview(said)
+        self._told.numpy()[0] += 1
+
+    def note(self, worker: int, time: int, began: Pass) -> None:
+        notes = self._notes.numpy()[worker]
+        free = min(int((notes[:, 0] == time).sum()), _MOST_NOTES - 1)
+        notes[free, 1:] = began
+        notes[free, 0] = time
+
+    def count_open(self, worker: int, change: int) -> None:
+        self._open.numpy()[worker] += change
+
+    def has_an_open_pass(self) -> bool:
+        """Whether a wrapper in a worker has one."""
+        return bool(self._open.numpy().any())
+
+    def passes(self) -> list[Pass]:
+        notes = self._notes.numpy()
+        return [Pass(*note[1:]) for note in notes[notes[:, :, 0] == self.brief.time].tolist()]

@@ -1,4 +1,4 @@
-"""The rule of a resume under Lightning.
+"""The rule of a resume under Lightning, and gathering what each rank saves for it.
 
 Only a plain loader resumes inside an epoch: its steps are one dataset's own items, so Lightning's count of them is a
 place in that dataset. Any other loader resumes at an epoch's end if it has no state and left no pass open.
@@ -6,11 +6,15 @@ It is otherwise refused, unless it is `unchecked`. See `journal/only-a-plain-loa
 """
 
 import math
+import pickle
 from collections.abc import Iterable, Iterator
+from datetime import timedelta
 from typing import Any, NamedTuple
 
+import torch.distributed
+
 from hedgerow.errors import InvalidInput
-from hedgerow.torch.positions import Pass
+from hedgerow.torch.cursors import Pass
 from hedgerow.util.names import public
 
 _UNCHECKED = "_hedgerow_unchecked"
@@ -134,3 +138,36 @@ def stale_seek(began: Pass, skipped: str) -> InvalidInput:
         f"Lightning resumes at the start of an epoch, and seek{began[:2]} skips {skipped} of it: a"
         " checkpoint from an epoch's last step resumes in the next epoch, where done is 0"
     )
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Brings each rank's part of a checkpoint to the first rank, which writes it.
+#
+# They pass through the process group's store. A collective would lose the checkpoint of a rank that saves alone, as one
+# does after an exception.
+
+_PATIENCE = timedelta(seconds=60)
+_HASTE = timedelta(seconds=3)
+
+
+def gathered(trainer: Any, part: dict[str, Any], step: int, is_urgent: bool) -> dict[int, dict[str, Any]]:
+    """On the first rank, the parts of all the others, or of none. On any other, its own."""
+    if trainer.world_size == 1 or not (
+        torch.distributed.is_available() and torch.distributed.is_initialized()
+    ):
+        return {}
+    store = torch.distributed.PrefixStore(
+        f"hedgerow/{step}", torch.distributed.distributed_c10d._get_default_store()
+    )
+    others = range(1, trainer.world_size)
+    try:
+        if rank := trainer.global_rank:
+            store.set(str(rank), pickle.dumps(part))
+            return {rank: part}
+        store.wait(list(map(str, others)), _HASTE if is_urgent else _PATIENCE)
+        parts = {rank: pickle.loads(store.get(str(rank))) for rank in others}
+        for rank in others:
+            store.delete_key(str(rank))
+        return parts
+    except RuntimeError:  # A rank is not saving, or is gone.
+        return {}

@@ -4,21 +4,22 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 """
 
 from hedgerow.values.assembly import Page, allocate, as_page, assemble
-from hedgerow.values.columns import Columns, Data, Placed, Sent, as_table
-from hedgerow.values.compare import differ, equal
-from hedgerow.values.conversion import converted
-from hedgerow.values.decimals import as_decimal
+from hedgerow.values.conversion import as_decimal, as_objects, as_rows, as_text, converted
 from hedgerow.values.expansion import (
     expanded_bytes,
     fixed_bytes,
     is_flat,
     nested_bytes,
     padding_bytes,
+    restore,
+    thin,
     varies,
 )
 from hedgerow.values.hashing import (
     Hasher,
     content_names,
+    differ,
+    equal,
     former_names,
     loose_type_name,
     table_hash,
@@ -34,21 +35,31 @@ from hedgerow.values.light import (
     MOST_LIGHT_BYTES,
     PAGE_BYTES,
     Column,
+    Columns,
+    Data,
     Flat,
     Light,
     Paged,
+    Placed,
+    Sent,
     as_array,
+    as_table,
     counting,
     counting_pages,
     length_range,
     light_pages,
     read_light_page,
 )
-from hedgerow.values.logical import bare_type, logical_type, reads_otherwise, sorted_type, storage_type, unify
-from hedgerow.values.objects import as_objects, as_rows
-from hedgerow.values.pandas_index import index_columns, without_index
-from hedgerow.values.sparse import restore, thin
-from hedgerow.values.text import as_text
+from hedgerow.values.logical import (
+    bare_type,
+    index_columns,
+    logical_type,
+    reads_otherwise,
+    sorted_type,
+    storage_type,
+    unify,
+    without_index,
+)
 
 __all__ = [
     "COUNTING_BYTES",

@@ -1,8 +1,9 @@
-"""Logical types: one Arrow type stands for all the encodings of the same values."""
+"""Logical types: one Arrow type stands for all the encodings of the same values, whatever pandas has added."""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 
 import pyarrow as pa
 from pyarrow import types
@@ -140,3 +141,20 @@ def _with_members(t: pa.DataType, members: list[pa.DataType]) -> pa.DataType:
             raise InvalidInput("the keys of a map cannot have the null type")
         return pa.map_(*members)
     return pa.list_(members[0], t.list_size if types.is_fixed_size_list(t) else -1)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What pandas adds to a table, and is no part of its data.
+
+_UNNAMED_INDEX = re.compile(r"__index_level_\d+__")
+
+
+def index_columns(names: Iterable[str], metadata: dict[bytes, bytes] | None) -> list[str]:
+    """Those that Arrow made of a DataFrame's index. One with a name of its own, such as `id`, is data."""
+    return list(filter(_UNNAMED_INDEX.fullmatch, names)) if metadata and b"pandas" in metadata else []
+
+
+def without_index(table: pa.Table) -> pa.Table:
+    if not (index := index_columns(names := table.column_names, table.schema.metadata)):
+        return table
+    return table.select([at for at, name in enumerate(names) if name not in index])

@@ -8,7 +8,7 @@ import pytest
 
 from hedgerow.cluster.front.fullness import Clocks, held_up_seconds
 from hedgerow.cluster.front.gathering import OVERLOADED_CORES, Gathering
-from hedgerow.cluster.node.loads import Loads, front_environments
+from hedgerow.cluster.node.shared_memory import Loads, front_environments
 
 TICK = 0.25
 

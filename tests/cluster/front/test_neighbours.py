@@ -16,8 +16,7 @@ import uvloop
 
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
-from hedgerow.api.costs import RequestClass
-from hedgerow.api.request import Request
+from hedgerow.api.request import Request, RequestClass
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.http.heads import Head
 from hedgerow.client.uploads import as_part

@@ -19,9 +19,8 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.batching import lookahead
-from hedgerow.client.batching.lookahead import Lookahead
-from hedgerow.client.batching.mixture import Mixture
+from hedgerow.client.batching import mixture as batching_mixture
+from hedgerow.client.batching.mixture import Lookahead, Mixture
 from hedgerow.client.http import holders, remote
 from hedgerow.client.http.nodes import Node
 from hedgerow.client.http.range_connection import RangeConnection
@@ -180,8 +179,8 @@ def test_a_few_batches_fetch_their_clips_together(lab, monkeypatch, most_bytes):
         return table
 
     monkeypatch.setattr(holders.PlanReader, "filled", noted)
-    monkeypatch.setattr(lookahead, "_BYTES_A_HOLDER", most_bytes)
-    monkeypatch.setattr(lookahead, "_MOST_BUNCH_BYTES", most_bytes)
+    monkeypatch.setattr(batching_mixture, "_BYTES_A_HOLDER", most_bytes)
+    monkeypatch.setattr(batching_mixture, "_MOST_BUNCH_BYTES", most_bytes)
     for rows, read in Lookahead(mixture, mixture.schema(None)).reads(batches):
         assert read().equals(lab.rows.take(rows))
     assert sum(fetched) == 5 and len(fetched) in {0: [5], 7 << 20: [3, 4], 1 << 30: [2]}[most_bytes]

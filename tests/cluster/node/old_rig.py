@@ -9,7 +9,7 @@ from pathlib import Path
 from refs_rig import eventually
 
 from hedgerow.cluster.node.migration.dump import PREFIX, sealed
-from hedgerow.cluster.node.migration.wal import read_log
+from hedgerow.cluster.node.migration.etcd_files import read_log
 from hedgerow.storage.refs import Entry
 
 

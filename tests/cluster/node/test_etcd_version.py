@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from hedgerow import InvalidInput
-from hedgerow.cluster.node.migration.etcd_version import find_etcd
+from hedgerow.cluster.node.migration.etcd import find_etcd
 
 ACCEPTED = ["3.4.22", "3.4.37", "3.5.6", "3.5.16", "3.5.100"]
 REFUSED = ["3.3.25", "3.4.3", "3.4.16", "3.4.21", "3.5.0-rc.1", "3.5.5", "3.6.7", "4.5.30"]

@@ -12,8 +12,7 @@ from old_rig import check_migrated, unpack
 from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.node.migration import dump
-from hedgerow.cluster.node.migration.etcd_client import Client
-from hedgerow.cluster.node.migration.etcd_version import find_etcd
+from hedgerow.cluster.node.migration.etcd import Client, find_etcd
 from hedgerow.cluster.settings import config, ports
 from hedgerow.errors import Unavailable
 from hedgerow.util.tls import client_tls

@@ -12,7 +12,7 @@ from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.journal import folder_of
 from hedgerow.cluster.journal.consensus import files
-from hedgerow.cluster.node import operator, permit
+from hedgerow.cluster.node import folder, operator
 from hedgerow.cluster.settings import secrets
 from hedgerow.errors import InvalidInput
 
@@ -20,16 +20,16 @@ COMMAND = "hedgerow cluster found"
 OBSTACLE = """
 import sys
 from pathlib import Path
-from hedgerow.cluster.node.permit import Permit
+from hedgerow.cluster.node.folder import Permit
 from hedgerow.cluster.settings.secrets import Secrets
 print(Permit(Secrets("secrets"), Path("data")).obstacle())
 """
 READ_ONLY = """
 import errno
-from hedgerow.cluster.node import permit
+from hedgerow.cluster.node import folder
 def refuse(*_):
     raise OSError(errno.EROFS, "Read-only file system")
-permit.write_private = refuse
+folder.write_private = refuse
 """
 
 
@@ -71,7 +71,7 @@ async def restart_empty(rig):
 def test_a_permit_counts_only_where_its_use_can_be_recorded(tmp_path, mounting, words):
     if os.geteuid() or subprocess.call(["unshare", "--mount", "true"], timeout=120):
         pytest.skip("it needs to mount")
-    if words == "in memory" and permit.file_system(tmp_path) == "tmpfs":
+    if words == "in memory" and folder.file_system(tmp_path) == "tmpfs":
         pytest.skip("the data would be in memory too")
     secrets.create(tmp_path / "secrets", [])
     command = [
@@ -93,7 +93,7 @@ def test_a_permit_expires_however_new_its_copy_is(tmp_path, monkeypatch, hours, 
     with monkeypatch.context() as earlier:
         earlier.setattr(secrets, "_LIFETIME", secrets._LIFETIME - datetime.timedelta(hours=hours))
         made = secrets.create(tmp_path / "secrets", [])
-    assert (permit.Permit(made, tmp_path).lack() is None) == counts
+    assert (folder.Permit(made, tmp_path).lack() is None) == counts
 
 
 @with_rig("abc")

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from hedgerow.cluster.node import identity as watching
-from hedgerow.cluster.node import looks
+from hedgerow.cluster.node import shared_memory
 from hedgerow.engine.identity import Identity
 from hedgerow.engine.incarnation import Incarnation
 from hedgerow.format.marks import History, Mark
@@ -16,19 +16,19 @@ from hedgerow.format.marks import History, Mark
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now=100.0)
-    for module in looks, watching:
+    for module in shared_memory, watching:
         monkeypatch.setattr(module, "monotonic", lambda: clock.now)
-    monkeypatch.setenv(*looks.look_environment().popitem())
+    monkeypatch.setenv(*shared_memory.look_environment().popitem())
     return clock
 
 
 def test_a_look_serves_only_while_it_is_fresh_and_whole(clock):
-    ours, theirs = looks.Looks(), looks.Looks()
+    ours, theirs = shared_memory.Looks(), shared_memory.Looks()
     assert ours.fresh() is None
     for found in b"a long look", b"short":
         theirs.share(clock.now, found)
         assert ours.fresh() == found
-    theirs.share(clock.now - 2 * looks.FRESH_SECONDS, b"slow")
+    theirs.share(clock.now - 2 * shared_memory.FRESH_SECONDS, b"slow")
     assert ours.fresh() is None
     theirs.share(clock.now, bytes(1 << 20))
     assert ours.fresh() is None

@@ -11,7 +11,7 @@ import hedgerow
 from hedgerow.cluster import local
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.migration import wal
+from hedgerow.cluster.node.migration import etcd_files
 from hedgerow.errors import Unavailable
 
 STEPS = [
@@ -92,7 +92,7 @@ async def test_two_bad_disks_of_five_and_one_other_with_the_last_writes(rig):
 @with_rig("abc")
 async def test_the_longer_log_of_a_deposed_leader_is_not_the_best(rig):
     expected = unpack(rig, "forked")
-    logs = {name: wal.read_log(rig.folder / name / "etcd") for name in rig.names}
+    logs = {name: etcd_files.read_log(rig.folder / name / "etcd") for name in rig.names}
     assert max(logs, key=lambda name: logs[name].position[1]) == expected["deposed"]
     spoil(rig, rig.names.replace(expected["deposed"], "")[0], "empty")
     await check_migrated(rig, expected)

@@ -12,8 +12,8 @@ from refs_rig import eventually, with_rig
 
 from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cluster import local
-from hedgerow.cluster.node.anchor import Anchor, others_keep_all
-from hedgerow.cluster.node.folder_lock import FolderLock
+from hedgerow.cluster.node.disk_watch import Anchor, others_keep_all
+from hedgerow.cluster.node.folder import FolderLock
 from hedgerow.cluster.node.protocol import RESTART, Status
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.node.supervisor import _Supervisor

@@ -15,8 +15,7 @@ from hedgerow.cluster.map.entries import entry_ids
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node import admission, map_copies, supervisor
-from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.folder_lock import FolderLock
+from hedgerow.cluster.node.folder import Folder, FolderLock
 from hedgerow.cluster.settings import config, secrets
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import pytest
 
 from hedgerow.engine.graph.notebook import Notebook
-from hedgerow.engine.notes import union
+from hedgerow.engine.notes import merge_notes
 from hedgerow.format import note_tree, pack
 from hedgerow.format.notes import DETACHES, LastDetach, Merged, Notes, Standing, from_text
 from hedgerow.format.pack import Base, Manifest, StoredCommit
@@ -21,7 +21,7 @@ def run(coroutine):
 
 
 class Point(NamedTuple):
-    side: union.Side
+    side: merge_notes.Side
     plain: dict
 
 
@@ -29,7 +29,7 @@ class Lab:
     def __init__(self):
         self.packs, self.read, self.stored_bytes = {}, set(), 0
         commit = StoredCommit((), "", "", "", datetime.now(UTC), 0, 0, "main", 0, {}, [], Manifest())
-        self.root = Point(union.Side(commit, Notebook(self, {}, Notes())), {})
+        self.root = Point(merge_notes.Side(commit, Notebook(self, {}, Notes())), {})
 
     async def note_node(self, pointer):
         self.read.add(pointer)
@@ -46,13 +46,13 @@ class Lab:
             name, data = f"{len(self.packs):048x}", pack.encode([], nodes)
             self.packs[name], self.stored_bytes = pack.decode(name, data), self.stored_bytes + len(data)
             notes = Notebook(self, self.packs[name].nodes[-1].notes, Notes())
-        return union.Side(commit, notes)
+        return merge_notes.Side(commit, notes)
 
     def detach(self, side, line):
         return self.commit(side, line, Notes(detaches={line: LastDetach(side.commit.depth + 1, "op")}))
 
     def merge(self, side, line, source):
-        return self.commit(side, line, run(union.merged(side, source)))
+        return self.commit(side, line, run(merge_notes.merged(side, source)))
 
 
 async def differences(ours, theirs):
@@ -63,7 +63,7 @@ async def differences(ours, theirs):
 def test_they_are_what_whole_maps_would_be(seed, monkeypatch):
     monkeypatch.setattr(note_tree, "LEAF_NOTES", 2)
     monkeypatch.setattr(note_tree, "FANOUT", 3)
-    monkeypatch.setattr(union, "MANY_NODES", 2)
+    monkeypatch.setattr(merge_notes, "MANY_NODES", 2)
     lab, rng = Lab(), random.Random(seed)
     points, heads = [lab.root], {"main": lab.root}
     for step in range(400):
@@ -95,7 +95,7 @@ def test_a_merge_reads_a_few_paths_however_many_notes_there_are(source):
     start = {"old fork": old, "empty": lab.root.side, "team": team}[source]
     last = lab.detach(start, "last")
     lab.read.clear()
-    assert run(union.merged(main, last)) == Notes(detaches={"last": (last.commit.depth, "op")})
+    assert run(merge_notes.merged(main, last)) == Notes(detaches={"last": (last.commit.depth, "op")})
     assert len(lab.read) < 16
 
 

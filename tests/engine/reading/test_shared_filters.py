@@ -18,7 +18,7 @@ from hedgerow.client.reading import filters
 from hedgerow.client.session import Session
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.filters import parse
-from hedgerow.folder import board as folder_board
+from hedgerow.folder import coordination
 from hedgerow.service import questions
 
 ROWS = 21_000
@@ -154,8 +154,8 @@ def test_a_node_judges_a_filter_for_itself(pin):
 def test_a_folder_mends_damaged_answers_and_keeps_few(pin, tmp_path, monkeypatch):
     worked, names, work = [], set(), Passing.work
     monkeypatch.setattr(Passing, "work", lambda it, n: names.add(it.name) or worked.append(n) or work(it, n))
-    monkeypatch.setattr(folder_board, "CLAIM_SECONDS", 0.05)
-    monkeypatch.setattr(folder_board, "KEPT_QUESTIONS", 3)
+    monkeypatch.setattr(coordination, "CLAIM_SECONDS", 0.05)
+    monkeypatch.setattr(coordination, "KEPT_QUESTIONS", 3)
 
     def read_through(name):
         """Another path to the folder is opened anew."""

@@ -1,4 +1,4 @@
-"""`hedgerow ui`: a page for reading a store. `server` answers the browser, with what `pages` and `clips` read."""
+"""`hedgerow ui`: a page for reading a store. `server` answers the browser, with what `pages` reads."""
 
 from contextlib import suppress
 

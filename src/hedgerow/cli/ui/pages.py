@@ -1,15 +1,44 @@
-"""What each page reads from the store. It is shown by the template of the same name."""
+"""What the browser's pages ask for in their addresses, and what they read from the store."""
 
+import re
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import pyarrow as pa
 
 from hedgerow import InvalidInput, NotFound, Snapshot, Store
+from hedgerow.api.limits import PLACE_COLUMNS
 from hedgerow.cli import changes, status
-from hedgerow.cli.review import sides
-from hedgerow.cli.ui.query import Query
+from hedgerow.cli.changes import sides
+from hedgerow.corpus import cutting, export, places
+from hedgerow.corpus.json_values import cells_of
+from hedgerow.corpus.model import BadRow
 from hedgerow.values import as_text
+
+# ------------------------------------------------------------------------------------------------------------
+# What a page's address asks for.
+
+
+@dataclass(frozen=True)
+class Query:
+    fields: dict[str, list[str]]
+
+    def text(self, name: str) -> str:
+        return self.fields.get(name, [""])[0]
+
+    def number(self, name: str) -> int:
+        if not re.fullmatch("[0-9]{0,15}", text := self.text(name)):
+            raise InvalidInput(f"{name} must be a whole number, not {text!r:.40}")
+        return int(text or 0)
+
+    def snapshot(self, store: Store) -> Snapshot:
+        """Links name the commit too, so that a branch does not move between a table and its clips or next page."""
+        return store.snapshot(self.text("at") or self.text("ref"))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What each page reads from the store. It is shown by the template of the same name.
 
 Content: TypeAlias = dict[str, Any]
 
@@ -131,3 +160,21 @@ def _rows(snapshot: Snapshot, columns: list[str], where: str, wanted: range) -> 
 PAGES: dict[str, Callable[[Store, Query], Content]] = {
     page.__name__: page for page in (refs, samples, sample, history, keys, log, review, cluster, machines)
 }
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A sample's audio, as a browser can play it.
+
+
+def playable(store: Store, query: Query) -> bytes:
+    """Only the browser knows which codecs it has, so it asks for `wav` once it has failed to play a clip."""
+    snapshot = query.snapshot(store)
+    placing = set(snapshot.schema.names).intersection([*PLACE_COLUMNS, *places.LENGTH_COLUMNS])
+    row = snapshot.get([query.text("id")], ["payload", "id", *placing])
+    if (payload := row["payload"][0].as_py()) is None:
+        raise NotFound("no payload")
+    try:
+        audio = export.own_audio(payload, cells_of(row.drop_columns("payload"))[0])
+        return cutting.as_wav(audio) if query.text("wav") else audio
+    except BadRow as error:
+        raise InvalidInput(f"{len(payload):,} bytes: {error}") from None

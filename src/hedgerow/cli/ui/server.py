@@ -14,8 +14,8 @@ import jinja2
 from hedgerow import HedgerowError, InvalidInput, NotFound, Store, Unauthorized, Unavailable
 from hedgerow.api.limits import short_commit_id
 from hedgerow.cli import output
-from hedgerow.cli.ui import clips, pages
-from hedgerow.cli.ui.query import Query
+from hedgerow.cli.ui import pages
+from hedgerow.cli.ui.pages import Query
 
 _HOST = "127.0.0.1"
 _HTML = "text/html; charset=utf-8"
@@ -66,7 +66,7 @@ class Server(ThreadingHTTPServer):
             return HTTPStatus.OK, mimetypes.guess_type(name)[0] or "", _STATIC[name].read_bytes()
         try:
             if name == "clip":
-                return HTTPStatus.OK, "application/octet-stream", clips.playable(self._store, query)
+                return HTTPStatus.OK, "application/octet-stream", pages.playable(self._store, query)
             if name not in pages.PAGES:
                 raise NotFound("there is no such page")
             return HTTPStatus.OK, _HTML, _render(name, pages.PAGES[name](self._store, query))

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Copied, Failure
 from hedgerow.api.request import Request
-from hedgerow.backup import passes, promoting, restoring, saving
-from hedgerow.backup.checked import CheckedObjects
+from hedgerow.backup import passes, restoring, saving
+from hedgerow.backup.destination import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
 from hedgerow.client.admin import links
@@ -81,7 +81,7 @@ def _restore(folder: Path, target: Session, progress: Progress) -> Copied:
             raise NotFound(f"there is no backup in {folder}")
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
         with _alone_in(folder) as (refs, objects), _exchanging(target) as itself:
-            harm, lost = run(promoting.promote(itself, refs, objects))
+            harm, lost = run(restoring.promote(itself, refs, objects))
         histories.remove_all(folder / "index")
         if harm:
             raise HedgerowError(f"the store is made, but lacks {harm}: run `hedgerow check` on it")

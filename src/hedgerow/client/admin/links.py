@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Checked, Commit, Finding
 from hedgerow.client.links.fetching import Unread, fetch, listed
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Retries
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session
 from hedgerow.errors import NotFound, SourceChanged, Unauthorized, Unavailable
@@ -67,7 +67,7 @@ def absorb(
     progress: Callable[[int], object] = lambda _: None,
 ) -> Absorbed:
     """A clip that cannot be had does not stop the others. `progress` gets the bytes of each batch."""
-    patience = Patience(session.timeout)
+    patience = Retries(session.timeout)
 
     def store(batch: list[Unread]) -> tuple[list[int], list[SourceChanged]]:
         is_safe = session.fetch(Secure(), pa.table({"link": [it.link for it in batch]}))["is_safe"]
@@ -111,7 +111,7 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
     if not (commit.unchanged or request.replace or request.restore) or LINK not in rows.column_names:
         return set()
     given, dead = {id: at for at, id in enumerate(rows["id"].to_pylist())}, set[str]()
-    patience = Patience(session.timeout)
+    patience = Retries(session.timeout)
 
     def has_moved(old: Unread) -> bool:
         new = rows[LINK][at := given[old.id]].as_py()  # It has no key yet.
@@ -133,7 +133,7 @@ def mend(session: Session, request: messages.ImportRows, commit: Commit, rows: p
 
 def check(session: Session, report: Checked) -> Checked:
     """Reads the source of each clip that any commit shows, and adds to the report."""
-    patience = Patience(session.timeout)
+    patience = Retries(session.timeout)
     try:
         failed = [np.zeros(0, np.int64)]
         for addresses, failures in _read_sources(_unread_anywhere(session, report=report), patience):
@@ -166,7 +166,7 @@ def _failures(found: Iterable[bytes | SourceChanged]) -> list[SourceChanged]:
 
 
 def _read_sources(
-    pages: Iterable[pa.Table], patience: Patience
+    pages: Iterable[pa.Table], patience: Retries
 ) -> Iterator[tuple[I64, dict[int, SourceChanged]]]:
     """The addresses of each batch, and its failures by their indexes."""
 
@@ -177,7 +177,7 @@ def _read_sources(
     return prefetch(read, _batches(pages), _BATCHES_AT_ONCE)
 
 
-def _report_shown(session: Session, head: str, failed: I64, report: Checked, patience: Patience) -> I64:
+def _report_shown(session: Session, head: str, failed: I64, report: Checked, patience: Retries) -> I64:
     """Reports those of these ascending addresses that the commit shows, and returns the others.
 
     Their sources are tried again, since the errors of a whole corpus would not have fitted in memory.

@@ -11,15 +11,14 @@ from collections.abc import Callable, Iterator
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.client.batching.mixture import Mixture
-from hedgerow.client.batching.overlap import share_clips
+from hedgerow.client.batching.mixture import Mixture, share_clips
 from hedgerow.client.reading import questions
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.ordering.durations import Seconds, Windows, columns_of
-from hedgerow.ordering.permutations import noise
+from hedgerow.ordering.stream import noise
 from hedgerow.service.questions import MAX_SOURCES, WINDOWS_A_PART, Spills
 from hedgerow.util.caching import cached_property
 

@@ -1,11 +1,13 @@
-"""Calling `fn`: checking what it returns, and isolating the samples on which it raises."""
+"""Calling the user's `fn`: checking and typing what it returns, and isolating the samples on which it fails."""
 
+import re
 import signal
 import time
 import traceback
 import warnings
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, TypeVar
@@ -13,14 +15,23 @@ from typing import Any, TypeVar
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
+from pyarrow import types
 
 from hedgerow import values
+from hedgerow.api.limits import key_column
 from hedgerow.client.tables import as_table, index_names
-from hedgerow.enrich.protocol import MAX_ERROR_NAME
+from hedgerow.enrich.protocol import MAX_ERROR_NAME, Done, Samples
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.format.claims import I64
 from hedgerow.service import wire
+from hedgerow.values.logical import MAX_DEPTH
 
 T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Calling `fn`: checking what it returns, and isolating the samples on which it raises.
 
 PROBES = 16
 """Until `fn` has worked once, a batch on which it raises is tried on only this many samples."""
@@ -240,3 +251,119 @@ def _refuse_differences(what: str, wanted: list[str], returned: list[Any]) -> No
     ]
     if described:
         raise InvalidInput(f"fn returned the wrong {what}: {'; '.join(described)}")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# One type for each key, though the store cuts the batches and each is typed by its own values.
+
+
+def named_type(key: str, type: object) -> pa.DataType:
+    """An Arrow type, or a name such as `float32` or `list<int16>`."""
+    if isinstance(type, pa.DataType):
+        return values.logical_type(type)
+    if inner := re.fullmatch(r"list<(.{1,200})>", str(type)):
+        return pa.list_(named_type(key, inner[1]))
+    try:
+        return values.logical_type(pa.type_for_alias(str(type)))
+    except ValueError:
+        raise InvalidInput(f"the type of {key!r} must be an Arrow type, not {type!r:.80}") from None
+
+
+def with_own_integers(result: Any, wanted: Mapping[str, pa.DataType]) -> Any:
+    """Arrow takes Python's integers for int64, which lacks half of uint64, and which it casts to no narrow decimal."""
+    for key, type in wanted.items() if isinstance(result, dict) else ():
+        if re.search("uint64|decimal", str(type)) and _are_integers(cells := result.get(key)):
+            with suppress(TypeError, OverflowError, pa.ArrowException):
+                if (typed := pa.array(cells, type)).to_pylist() == cells:
+                    result = result | {key: typed}
+    return result
+
+
+def _are_integers(cells: object, depth: int = 0) -> bool:
+    if not isinstance(cells, list) or depth > MAX_DEPTH:
+        return False
+    return all(it is None or type(it) is int or _are_integers(it, depth + 1) for it in cells)
+
+
+def with_types(result: pa.Table, wanted: Mapping[str, pa.DataType]) -> pa.Table:
+    for key, type in wanted.items():
+        try:
+            column = values.converted(result[key], type)
+        except InvalidInput as error:
+            raise InvalidInput(f"what fn returned for {key!r} is no {type}: {error}") from None
+        result = result.set_column(result.schema.get_field_index(key), key, column)
+    return result
+
+
+def beside(producer: str, result: pa.Table, others: Mapping[str, pa.DataType]) -> pa.Table:
+    """The result as it can be stored with other values of its keys: its integers become their floats."""
+    for key, theirs in others.items():
+        ours = values.logical_type(result[key].type)
+        if values.unify(floated := _floated(ours, theirs), theirs) is None:
+            raise InvalidInput(
+                f"fn returned {ours} for {key_column(producer, key)!r}, whose other values are {theirs}. Give"
+                " the key one type with types= (--types), after detaching any values that have another"
+            )
+        if floated != ours:
+            try:
+                result = with_types(result, {key: floated})
+            except InvalidInput as error:
+                raise InvalidInput(f"{error}. Give the key a type that can, with types= (--types)") from None
+    return result
+
+
+def joined(producer: str, parts: list[pa.Table]) -> pa.Table:
+    """The parts of a batch that was split, as one."""
+    if len(parts) < 2:
+        return parts[0] if parts else pa.table({})
+    common = {field.name: pa.null() for field in parts[0].schema}
+    for part in parts:
+        for key, so_far in common.items():
+            own = values.logical_type(part[key].type)
+            common[key] = values.unify(_floated(so_far, own), _floated(own, so_far)) or so_far
+    return pa.concat_tables(with_types(beside(producer, part, common), common) for part in parts)
+
+
+def _floated(ours: pa.DataType, theirs: pa.DataType) -> pa.DataType:
+    """`ours`, with the floats of `theirs` in the place of int64, which is what Python's integers become."""
+    if ours == pa.int64() and types.is_floating(theirs):
+        return theirs
+    if types.is_list(ours) and types.is_list(theirs):
+        return pa.list_(_floated(ours.value_type, theirs.value_type))
+    if types.is_struct(ours) and types.is_struct(theirs):
+        members = {field.name: field.type for field in theirs}
+        return pa.struct([(it.name, _floated(it.type, members.get(it.name, it.type))) for it in ours])
+    return ours
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Batches after which `fn` worked no more in its process. A rerun does all else first, and then those, in parts.
+#
+# Each is noted among the job's stops as a range of addresses. The part that spoils a rerun is noted in its turn.
+
+_PARTS = 16
+"""Each has two rows for as long as it can, since a function may need those."""
+_NOTE = re.compile(r"\d{1,18} to \d{1,18}")
+
+
+def note(addresses: I64) -> str:
+    return f"{addresses.min()} to {addresses.max()}"
+
+
+def among(stops: Sequence[str]) -> list[str]:
+    return list(filter(_NOTE.fullmatch, stops))
+
+
+def put_off(survey: Done, stops: Sequence[str]) -> Done:
+    """What a survey found, with the suspects apart. The width of the narrowest range that has each says how late."""
+    ranges = sorted((list(map(int, it.split(" to "))) for it in among(stops)), key=lambda it: it[1] - it[0])
+    if not ranges:
+        return survey
+    todo, last = list[Samples](), list[tuple[int, Samples]]()
+    for left in map(Samples.addresses, survey.todo):
+        for first, final in ranges:
+            if len(some := left[(is_in := (left >= first) & (left <= final))]):
+                left, count = left[~is_in], min(_PARTS, max(len(some) // 2, 2), len(some))
+                last += [(final - first, Samples.of(part)) for part in np.array_split(some, count)]
+        todo += [Samples.of(left)] if len(left) else []
+    return replace(survey, todo=todo, last=last)

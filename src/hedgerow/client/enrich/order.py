@@ -8,8 +8,8 @@ from typing import Any
 import pyarrow as pa
 
 from hedgerow.api import limits
-from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.client.enrich.key_types import named_type
+from hedgerow.api.limits import is_key_column, key_column
+from hedgerow.client.enrich.compute import named_type
 from hedgerow.client.op_ids import check_message
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol

@@ -8,12 +8,13 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent import futures
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from itertools import chain, pairwise, repeat
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -22,18 +23,17 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.client import lineage
-from hedgerow.client.enrich import key_types, suspects
+from hedgerow.client.enrich import compute
 from hedgerow.client.enrich.compute import PROBES, Computed, Computer, copied
-from hedgerow.client.enrich.link import Link
+from hedgerow.client.enrich.leases import Leases
 from hedgerow.client.enrich.order import Order
-from hedgerow.client.enrich.read_ahead import ReadAhead
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
 from hedgerow.client.links.fetching import fetch, listed
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Retries
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading import stale
 from hedgerow.client.session import Session
@@ -47,6 +47,7 @@ from hedgerow.format.links import LINK
 from hedgerow.service import messages
 from hedgerow.util.threads import Pool
 
+T = TypeVar("T")
 _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
 _MOST_REPEATS = 3
@@ -124,13 +125,13 @@ class _Worker:
         """The batch in which `fn` began to fail, if it has not worked since."""
         fn = order.make_fn()
         self._computer = Computer(
-            lambda rows: key_types.with_own_integers(fn(rows), order.key_types),
+            lambda rows: compute.with_own_integers(fn(rows), order.key_types),
             job.keys,
             self._managed,
             self._stops,
             order.on_spoiled is not None,
         )
-        self._link = Link(snapshot.session, job, start, order.batch_size, order.life, self._computer)
+        self._link = Leases(snapshot.session, job, start, order.batch_size, order.life, self._computer)
         self._computed = self._committed = 0
         self._repeats = Counter[str]()
         self._taking = threading.Lock()
@@ -159,7 +160,7 @@ class _Worker:
             and self._suspect is not None
             and (computer.broken or not computer.works_on_a_success())
         ):
-            notes += [*suspects.among(self._stops) * has_tried_all, suspects.note(self._suspect)]
+            notes += [*compute.among(self._stops) * has_tried_all, compute.note(self._suspect)]
         for each in notes:
             self._session.call(protocol.NoteStop(self._job, each))
 
@@ -191,8 +192,8 @@ class _Worker:
             computed = computer.compute(given, copy)
             overlaps = order.overlap and (self._session.is_remote or not _was_busy_since(*began))
             del given, copy
-            result = key_types.joined(
-                self._job.producer, [key_types.with_types(it, order.key_types) for it in computed.parts]
+            result = compute.joined(
+                self._job.producer, [compute.with_types(it, order.key_types) for it in computed.parts]
             )
             if computed.parts or self._suspect is None:
                 self._suspect = loaded.addresses if computer.streak else None
@@ -235,7 +236,7 @@ class _Worker:
             if isinstance(outcome := self._computer.beside(partial(self._begin, task)), _Loaded):
                 return outcome
             is_search = isinstance(task, Survey) and not task.recounts
-            self._link.finish(suspects.put_off(outcome, self._stops) if is_search else outcome)
+            self._link.finish(compute.put_off(outcome, self._stops) if is_search else outcome)
         return None
 
     def _begin(self, task: protocol.Task) -> _Loaded | Done:
@@ -259,7 +260,7 @@ class _Worker:
         dead = []
         if LINK in found.column_names:
             linked = found.filter(found[LINK].is_valid())
-            clips = fetch(listed(linked[LINK]), Patience(self._session.timeout))
+            clips = fetch(listed(linked[LINK]), Retries(self._session.timeout))
             fetched = zip(linked[ADDRESS].to_pylist(), clips, strict=True)
             dead = sorted(address for address, each in fetched if isinstance(each, SourceChanged))
         others = np.setdiff1d(found[ADDRESS].to_numpy(), dead)
@@ -414,7 +415,7 @@ class _Worker:
             commit = beside(lambda: self._session.operate(next(tries), result))
         except (InvalidInput, Conflict):  # Another worker may give a key its type at any moment.
             stored = self._stored_types(beside(partial(Snapshot.at, self._session, job.trunk)))
-            if (retyped := key_types.beside(job.producer, result, stored)).schema == result.schema:
+            if (retyped := compute.beside(job.producer, result, stored)).schema == result.schema:
                 raise
             return self._fill(retyped, reading)
         offered, filled = len(result) * len(job.keys), commit.added // len(job.keys)
@@ -503,3 +504,42 @@ def _cut(addresses: I64, sizes: I64, max_rows: int, max_bytes: int, batch_size: 
             stop -= (stop - start) % batch_size
         yield addresses[start:stop]
         start = stop
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The batches that a worker reads while `fn` works.
+
+
+class ReadAhead(Generic[T]):
+    """It reads one batch ahead, and one more each time that the caller has to wait, up to `most`.
+
+    Each holds a lease, so a slow `fn`, which never waits, keeps no more work from other workers than it must.
+    """
+
+    def __init__(self, pool: Pool, load: Callable[[], T | None], most: int) -> None:
+        """`load` gives None once there is no more work."""
+        self._pool = pool
+        self._load = load
+        self._most = most
+        self._loads = [pool.submit(load)]
+        self._depth = 0
+
+    def wait(self) -> T | None:
+        """The batch that `take` will give. Any may come first, since the lease of another may wait for its end."""
+        while self._loads:
+            futures.wait(self._loads, return_when=futures.FIRST_COMPLETED)
+            self._loads.sort(key=lambda load: not load.done())
+            if (batch := self._loads[0].result()) is not None:
+                return batch
+            del self._loads[0]
+        return None
+
+    def take(self) -> T | None:
+        if not (self._depth and any(load.done() for load in self._loads)):
+            self._depth = min(self._depth + 1, self._most)
+        if (batch := self.wait()) is not None:
+            del self._loads[0]
+        return batch
+
+    def go_on(self) -> None:
+        self._loads += [self._pool.submit(self._load) for _ in range(self._depth - len(self._loads))]

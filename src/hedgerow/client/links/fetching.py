@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.client.links import sources
-from hedgerow.client.links.patience import Patience
+from hedgerow.client.links.sources import Retries
 from hedgerow.errors import InvalidInput, SourceChanged
 from hedgerow.format import payloads
 from hedgerow.format.links import LINK, Link, unread_bytes
@@ -49,7 +49,7 @@ def filled(answer: pa.Table, timeout: float) -> pa.Table:
             raise found
         room[starts[at] : starts[at] + len(found)] = np.frombuffer(found, np.uint8)
 
-    _fetch_each(listed(answer[LINK]), put, Patience(timeout))
+    _fetch_each(listed(answer[LINK]), put, Retries(timeout))
     buffers = [is_linked.buffers()[1], pa.py_buffer(ends.astype(np.int32)), data]
     column = pa.Array.from_buffers(pa.binary(), len(answer), buffers)
     if answer["payload"].null_count < len(answer):
@@ -58,7 +58,7 @@ def filled(answer: pa.Table, timeout: float) -> pa.Table:
     return answer.set_column(at, "payload", values.canonical(column)).drop_columns(LINK)
 
 
-def fetch(wanted: Sequence[Unread], patience: Patience) -> list[bytes | SourceChanged]:
+def fetch(wanted: Sequence[Unread], patience: Retries) -> list[bytes | SourceChanged]:
     """Each payload, or why it cannot be had."""
     found: list[bytes | SourceChanged] = [b""] * len(wanted)
     _fetch_each(wanted, found.__setitem__, patience)
@@ -66,7 +66,7 @@ def fetch(wanted: Sequence[Unread], patience: Patience) -> list[bytes | SourceCh
 
 
 def _fetch_each(
-    wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChanged], None], patience: Patience
+    wanted: Sequence[Unread], put: Callable[[int, bytes | SourceChanged], None], patience: Retries
 ) -> None:
     reader, todo = cache(partial(sources.reader, patience=patience)), iter(list(enumerate(wanted)))
     interest = Interest()

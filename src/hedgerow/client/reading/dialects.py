@@ -9,7 +9,7 @@ from pyarrow import types
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput
-from hedgerow.values.objects import times_in
+from hedgerow.values.conversion import times_in
 
 _DECIMAL_DIGITS = 38
 _FOR_DUCKDB = {pa.float16(): pa.float32(), pa.date64(): pa.date32()}

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pyarrow as pa
 
-from hedgerow.api.column_names import PLACE_COLUMNS
+from hedgerow.api.limits import PLACE_COLUMNS
 from hedgerow.client.reading.streams import Source
 from hedgerow.errors import HedgerowError
 from hedgerow.service import messages

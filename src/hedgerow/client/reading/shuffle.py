@@ -11,7 +11,7 @@ import numpy as np
 
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.format.claims import I64
-from hedgerow.ordering.permutations import MIN_BLOCKS, keys_of, noises, permute, power_of_two
+from hedgerow.ordering.stream import MIN_BLOCKS, keys_of, noises, permute, power_of_two
 
 _BUFFER_BYTES = 256 << 20
 _MAX_BUFFER_ROWS = 1 << 20

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 
-from hedgerow.api.column_names import key_column, keys_by_producer
+from hedgerow.api.limits import key_column, keys_by_producer
 from hedgerow.client.session import Session
 from hedgerow.enrich.protocol import FindStale, Stale
 

@@ -8,7 +8,7 @@ import asyncio
 from collections import deque
 from typing import Literal, TypeAlias
 
-from hedgerow.api.costs import COPIES, DATA_BYTES, RequestClass
+from hedgerow.api.request import COPIES, DATA_BYTES, RequestClass
 from hedgerow.util import memory
 
 _Room: TypeAlias = Literal["usual", "spare", "guest", "large guest"]

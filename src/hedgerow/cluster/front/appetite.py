@@ -6,7 +6,7 @@ It holds nothing of that gate while it waits there, so requests that grow cannot
 import asyncio
 from time import monotonic
 
-from hedgerow.api.costs import COPIES, RequestClass
+from hedgerow.api.request import COPIES, RequestClass
 from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.slow_log import Visit
 

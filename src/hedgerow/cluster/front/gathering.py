@@ -15,7 +15,7 @@ from typing import Protocol
 
 from hedgerow.api.hosts import SMALL_OPERATION_BYTES
 from hedgerow.cluster.front.fullness import BusyClock
-from hedgerow.cluster.node.loads import Load, Loads
+from hedgerow.cluster.node.shared_memory import Load, Loads
 
 FULL_CORES = 0.85
 """Fronts are filled to this. The fuller one is, the more requests share each turn of its loop, and each message."""

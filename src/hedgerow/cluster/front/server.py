@@ -16,10 +16,9 @@ from msgspec import structs
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import hedgerow.service.handlers  # noqa: F401
-from hedgerow.api.costs import RequestClass
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import RELEASE
-from hedgerow.api.request import Request
+from hedgerow.api.request import Request, RequestClass
 from hedgerow.api.timeouts import LIFE_SECONDS, LONGEST_SILENCE_SECONDS
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
@@ -42,7 +41,7 @@ from hedgerow.cluster.front.slow_log import SlowLog, Visit
 from hedgerow.cluster.front.transfers import Transfers
 from hedgerow.cluster.home.enrich import ClusterCoordinator
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.node.loads import Loads
+from hedgerow.cluster.node.shared_memory import Loads
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets

@@ -23,8 +23,7 @@ from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Node
 from hedgerow.enrich.protocol import LEASE_SECONDS, Job, Reply, RunInfo, Sync
-from hedgerow.enrich.run import Run
-from hedgerow.enrich.saved_runs import STATE_VERSION, restore, save
+from hedgerow.enrich.run import STATE_VERSION, Run, restore, save
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import Batcher, Waiting, retry, spawn

@@ -1,4 +1,4 @@
-"""Child processes that cannot outlive the supervisor."""
+"""A supervisor's child processes: starting or forking them, and ending them with it."""
 
 import asyncio
 import contextlib
@@ -18,14 +18,45 @@ from weakref import WeakSet
 import msgspec
 
 from hedgerow.api.release import RELEASE
-from hedgerow.cluster.node.forking import GO, MOST_BYTES, TEMPLATE, Born, Order
+
+logger = logging.getLogger(__name__)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What a supervisor and its template process say to each other. See `journal/forking-the-roles.md`.
+#
+# The template imports all that any role needs, and then only forks. So a worker starts in milliseconds, with the code
+# that was installed when its node started. The supervisor cannot fork them itself: it has threads, sockets and locks.
+#
+# 1. The supervisor sends an `Order` to the template's standard input, with a socket for this one worker.
+# 2. The template forks twice, so that the supervisor, as a subreaper, becomes the worker's parent.
+# 3. The worker sends `Born` on its socket, and runs its role only after `GO`. So none runs unknown to the supervisor.
+
+TEMPLATE = "template"
+"""The last word of the template's command line. A worker writes its role over it, so no role may be longer."""
+GO = b"go"
+MOST_BYTES = 1 << 16
+
+
+class Order(msgspec.Struct):
+    role: str
+    variables: dict[str, str]
+
+
+class Born(msgspec.Struct):
+    """Every release sends these fields, since a template that was killed is replaced by the installed one."""
+
+    pid: int
+    release: str
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Child processes that cannot outlive the supervisor.
 
 GRACE_S = 2.0
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MAX_BACKOFF_S = 5.0
 _FULL_QUEUE_S = 0.05
-
-logger = logging.getLogger(__name__)
 
 
 class Adopted:
@@ -102,7 +133,7 @@ _TUNING = {
 
 
 class Workers:
-    """Runs a node's roles, each forked from one template process. `forking` says how."""
+    """Runs a node's roles, each forked from one template process."""
 
     def __init__(self, command: Sequence[str]) -> None:
         self.restarts: Counter[str] = Counter()

@@ -1,14 +1,29 @@
-"""A node's data folder, and the mark in it that says whose it is. A mark is an empty file, which cannot be damaged."""
+"""A node's data folder: its owner's mark, its lock, clearing it, and the permit to found a cluster in it."""
 
+import asyncio
+import datetime
+import errno
+import fcntl
+import logging
+import os
 import re
+import time
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
+from typing import BinaryIO, NoReturn
 
-from hedgerow.cluster.node.permit import Permit
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
-from hedgerow.errors import InvalidInput
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage import own_files
+from hedgerow.storage.mounts import IN_MEMORY, file_system
 from hedgerow.storage.syncing import sync_folder
+
+logger = logging.getLogger(__name__)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A node's data folder, and the mark in it that says whose it is. A mark is an empty file, which cannot be damaged.
 
 _MARK = re.compile(r"joined\.[^.]+\.(.+)-of-[0-9]+(\.upgrading-to-[0-9.]+|\.needs-[0-9.]+-or-later)?")
 """Every release refuses a folder with a mark of this form that is not its own."""
@@ -72,3 +87,143 @@ class Folder:
             self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_private(self._joined, b"")
         self._upgrading.unlink(missing_ok=True)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Keeps a second node out of a data folder. Both would acknowledge writes into one journal.
+
+_POLL_SECONDS = 0.5
+
+
+class FolderLock(AbstractContextManager["FolderLock"]):
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / "lock"
+        self._file: BinaryIO | None = None
+        self._take()
+
+    async def keep(self) -> NoReturn:
+        """The folder may be emptied under the node. This raises if another node then takes it first."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.to_thread(self._take)
+
+    def __exit__(self, *_: object) -> None:
+        if self._file:
+            self._file.close()
+            self._file = None
+
+    def _take(self) -> None:
+        with suppress(OSError):
+            if self._file and os.path.samestat(os.fstat(self._file.fileno()), self.path.stat()):
+                return
+        with suppress(OSError):  # A node must run on a disk that is full, read-only or gone for now.
+            file = self.path.open("ab")
+            self.__exit__()
+            self._file = file
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                self.__exit__()
+                raise InvalidInput(
+                    f"another node is running on {self.path.parent}: stop it, or give each its own `data`"
+                ) from None
+            file.truncate(1)  # `tar` opens no file that is empty, nor `rsync` one that is old. See `Anchor`.
+            os.utime(file.fileno())
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Clearing a data folder for a new node. Nothing is deleted, and a disk that is linked or mounted there stays.
+
+_OWN = re.compile(
+    r"objects|journal|index|repair|map|high-water|lock|etcd|etcd-copy|arbiter|machines\.json|joined\..+"
+)
+
+
+def set_aside(folder: Path) -> str | None:
+    """Returns what the operator should be told."""
+    name = f"{folder.name}.replaced-{time.strftime('%Y%m%d-%H%M%S')}"
+    if not folder.is_symlink():
+        try:
+            folder.rename(folder.with_name(name))
+            return None
+        except OSError as error:
+            if error.errno != errno.EBUSY:  # Unlike `ismount`, this tells a bind mount too.
+                raise
+    try:
+        return _move_contents(folder, folder / name)
+    except OSError as error:
+        trouble = f"{folder} cannot be cleared: {error.strerror}"
+    if not folder.is_symlink():
+        raise Unavailable(f"{trouble}. Mount another disk there, or none, and run this again")
+    folder.rename(folder.with_name(name))
+    return f"{trouble}. That link is now {name}, and the new node uses the disk of {folder.parent}."
+
+
+def _move_contents(folder: Path, aside: Path) -> str | None:
+    """The marks go last, so that the new node refuses a folder that is half cleared."""
+    if not (own := [it for it in folder.iterdir() if _OWN.fullmatch(it.name)]):
+        return None
+    aside.mkdir(mode=0o700, exist_ok=True)
+    for it in sorted(own, key=lambda it: it.name.startswith("joined.")):
+        it.rename(aside / it.name)
+        sync_folder(folder)
+    return f"The old node's files are in {aside}, where they take room from the new one."
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Whether a node may found a cluster unasked. Empty disks alone never show that, since unmounted ones look the same.
+#
+# `cluster init` leaves a permit, `secrets/new-cluster`. Before a node first serves, it writes `secrets/founded` and
+# deletes the permit. So the permit counts only where both changes can be made and would last. Secrets that are made
+# afresh at each start forget both, and no node can tell, so the permit also expires. Without one, only
+# `hedgerow cluster found` founds.
+
+_LIFETIME = datetime.timedelta(hours=24)
+
+
+class Permit:
+    def __init__(self, secrets: Secrets, data: Path) -> None:
+        self._secrets, self._data = secrets, data
+        self._file = secrets.founding_permit_path
+        self._record = secrets.founded_path
+        self._is_proven = False
+        self._first_seen = datetime.datetime.now(datetime.UTC)
+
+    def was_used(self) -> bool:
+        return self._record.exists()
+
+    def lack(self) -> str | None:
+        """Why this node has no permit, if so. Its age is taken at the start, so none expires in a founding."""
+        if not self._file.exists():
+            return f"there is no {self._file}"
+        if self._first_seen - self._secrets.made_at > _LIFETIME:
+            return f"{self._file} is over a day old"
+        return None
+
+    def obstacle(self) -> str | None:
+        """Why a founding could not be recorded here, if so. Replacing a file needs the rights to make and delete it."""
+        if self._is_proven:
+            return None
+        real = self._file.resolve()
+        if file_system(real) in IN_MEMORY and file_system(self._data) not in IN_MEMORY:
+            return f"{real} is in memory, and would be copied afresh after a reboot"
+        try:
+            write_private(real, real.read_bytes())
+        except OSError as error:
+            return f"{self._file} cannot be deleted ({error.strerror})"
+        self._is_proven = True
+        return None
+
+    def use_up(self) -> None:
+        """Each of the two changes is enough by itself. Secrets that take neither have no permit that counts."""
+        try:
+            if not self.was_used():
+                write_private(self._record, b"These secrets have founded a cluster, and found no other.\n")
+        except OSError as error:
+            logger.info("cannot write %s: %s", self._record, error.strerror)
+        try:
+            if (real := self._file.resolve()).exists():
+                real.unlink(missing_ok=True)
+                sync_folder(real.parent)
+        except OSError as error:
+            logger.warning("delete %s, and the file that it is a copy of: %s", self._file, error.strerror)

@@ -16,8 +16,8 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.journal import ask_status, folder_of
 from hedgerow.cluster.journal.consensus import files
-from hedgerow.cluster.node.looks import Looks
 from hedgerow.cluster.node.operator import connected
+from hedgerow.cluster.node.shared_memory import Looks
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.engine import identity

@@ -8,8 +8,8 @@ from time import monotonic
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.node.folder import Permit
 from hedgerow.cluster.node.map_copies import connect, learn_from_others
-from hedgerow.cluster.node.permit import Permit
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets

@@ -22,18 +22,15 @@ from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Map, State
 from hedgerow.cluster.node import admission, migration
-from hedgerow.cluster.node.anchor import Anchor
 from hedgerow.cluster.node.children import Workers
-from hedgerow.cluster.node.disk_watch import DiskWatch
-from hedgerow.cluster.node.folder import Folder, marked_id
-from hedgerow.cluster.node.folder_lock import FolderLock
+from hedgerow.cluster.node.disk_watch import Anchor, DiskWatch
+from hedgerow.cluster.node.folder import Folder, FolderLock, marked_id
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
-from hedgerow.cluster.node.loads import front_environments
-from hedgerow.cluster.node.looks import look_environment
 from hedgerow.cluster.node.map_copies import MapCopies, connect, hear_of, learn_from_others
 from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
+from hedgerow.cluster.node.shared_memory import front_environments, look_environment
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load, within_memory
 from hedgerow.cluster.settings.passing import cluster_environment

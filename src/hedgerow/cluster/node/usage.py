@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 
 from hedgerow.cluster.calls.traffic import traffic_of
-from hedgerow.cluster.node.forking import TEMPLATE
+from hedgerow.cluster.node.children import TEMPLATE
 from hedgerow.cluster.node.protocol import Usage
 from hedgerow.storage.mounts import disk_usage
 from hedgerow.util.tcp import TcpMeter

@@ -1,4 +1,4 @@
-"""The process from which a node's workers are forked. `node/forking.py` has the protocol.
+"""The process from which a node's workers are forked. `node/children.py` has the protocol.
 
 Whatever an import makes, all workers share. So no module may draw a random name, note its pid, start a thread,
 or open a file or a shared mapping as it is imported. Python and OpenSSL reseed their generators at a fork.
@@ -16,8 +16,7 @@ from importlib import import_module
 import msgspec
 
 from hedgerow.api.release import RELEASE
-from hedgerow.cluster.node.children import dying_with_parent
-from hedgerow.cluster.node.forking import GO, MOST_BYTES, Born, Order
+from hedgerow.cluster.node.children import GO, MOST_BYTES, Born, Order, dying_with_parent
 from hedgerow.cluster.worker.huge_pages import note_huge_pages
 
 MODULES = (

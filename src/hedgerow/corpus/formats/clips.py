@@ -20,10 +20,10 @@ from typing import NamedTuple
 
 from hedgerow.corpus import mirror, text, tree, versions
 from hedgerow.corpus.formats.tars import Member, Tar, first_names
-from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Guess, Reading, Recording, Span, Unreadable
 from hedgerow.corpus.names import is_audio_file, words_of
+from hedgerow.corpus.tree import Locator
 
 NEAR_DEPTH = 3
 NAMES_COMPARED = 20  # to see whether names start again in another folder

@@ -27,7 +27,6 @@ from pathlib import Path
 from hedgerow.corpus import text, tree
 from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, id_column, require_columns
-from hedgerow.corpus.locate import working_folders
 from hedgerow.corpus.model import (
     BadRow,
     Guess,
@@ -41,6 +40,7 @@ from hedgerow.corpus.model import (
     without_guess,
 )
 from hedgerow.corpus.names import AUDIO_SUFFIXES, folded
+from hedgerow.corpus.tree import working_folders
 from hedgerow.errors import InvalidInput
 
 COMMON_VOICE_LISTS = ("validated.tsv", "train.tsv", "dev.tsv", "test.tsv")

@@ -13,9 +13,9 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text, tree
-from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.model import Item, Problem, Reading, Row
 from hedgerow.corpus.names import is_audio_file
+from hedgerow.corpus.tree import Locator, working_folders
 from hedgerow.errors import InvalidInput
 
 # Files beside the manifest, whose line n belongs to its clip n.

@@ -16,7 +16,7 @@ from typing import Any
 
 import xxhash
 
-from hedgerow.corpus import editions, text, tree, versions
+from hedgerow.corpus import payloads, text, tree, versions
 from hedgerow.corpus.formats.webdataset import add_field
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow, Item, Options, Problem, Reading, Row
@@ -204,7 +204,7 @@ def _read_folder(
                 reading.used.extend(about)
                 for file in about:
                     reading.require_shown(file, str(reading.root))
-                row.files = editions.own_files(base + name, about)
+                row.files = payloads.own_files(base + name, about)
                 record |= _description(about)
             yield row
         except (BadRow, OSError) as error:

@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text, tree
-from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import (
     Audio,
@@ -29,6 +28,7 @@ from hedgerow.corpus.model import (
 )
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.times import as_seconds
+from hedgerow.corpus.tree import Locator, working_folders
 from hedgerow.errors import InvalidInput
 
 FILES = ("wav.scp", "segments", "text", "utt2spk", "utt2lang", "utt2dur", "spk2gender")

@@ -13,11 +13,10 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import editions, text, tree, versions
+from hedgerow.corpus import payloads, text, tree, versions
 from hedgerow.corpus.formats.jsonl import rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
-from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import (
     Audio,
@@ -36,6 +35,7 @@ from hedgerow.corpus.model import (
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.times import as_seconds, span_columns
+from hedgerow.corpus.tree import Locator
 
 _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 
@@ -69,7 +69,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             audio = Head(recording, duration, _doubt(record))
         files = []
         if record.get("text") is None and record.get("text_filepath"):
-            files = editions.own_files(recording, [str(file := locate(record["text_filepath"]))])
+            files = payloads.own_files(recording, [str(file := locate(record["text_filepath"]))])
             record["text"] = _read_text(file, reading)
             reading.used.append(str(file))
         if "_skipme" in record:  # a flag on some lines, a reason on others

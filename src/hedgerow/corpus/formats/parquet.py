@@ -17,21 +17,22 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, Protocol
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.corpus import versions
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
-from hedgerow.corpus.formats import int96
 from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
 from hedgerow.corpus.json_values import from_json, to_json
-from hedgerow.corpus.model import BadRow, Chunk, Item, Opaque, Problem, Reading, Unreadable
+from hedgerow.corpus.model import BadRow, Chunk, Item, Opaque, Options, Problem, Reading, Unreadable
 from hedgerow.corpus.names import free_name, is_audio_file
 from hedgerow.corpus.packing import START_BYTES, refuse_packed
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
+from hedgerow.format.claims import I64
 
 _BYTES = (pa.binary(), pa.large_binary(), pa.binary_view())
 _MEASURED_CHUNKS = 16
@@ -52,7 +53,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             buffer_size=1 << 20,
             pre_buffer=False,
             page_checksum_verification=True,
-            coerce_int96_timestamp_unit=int96.unit_of(path, reading.options),
+            coerce_int96_timestamp_unit=unit_of(path, reading.options),
         )
 
         def batches(names: list[str], rows: int = 0) -> Iterator[pa.RecordBatch]:
@@ -383,3 +384,45 @@ def _chunk(
     cells = [column if len(rows) == len(lines) else column.take(places) for column in kept.values()]
     table = pa.table([pa.array([row.id for row in rows], pa.string()), *cells], ["id", *kept])
     yield Chunk(table, [row.audio for row in rows], file, [row.line for row in rows])
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Parquet's old timestamps, as Spark and Hive write them. Arrow reads them as nanoseconds, which end in 2262.
+
+_MOST_MICROSECONDS = 2**63 // 1000
+
+
+def unit_of(path: Path, options: Options) -> str:
+    """Nanoseconds if they hold every value, and else microseconds."""
+    import pyarrow.parquet as pq
+
+    distant = fine = ""
+    with versions.opened(path) as stored:
+        schema = pq.read_metadata(stored).schema
+    for at, leaf in enumerate(map(schema.column, range(len(schema)))):
+        name = leaf.path if leaf.path == leaf.name else leaf.path.partition(".")[0]
+        if leaf.physical_type != "INT96" or options.types.get(name) == "skip":
+            continue
+        for micro, nano in zip(_ticks(path, at, "us"), _ticks(path, at, "ns"), strict=True):
+            distant = name if (np.abs(micro) >= _MOST_MICROSECONDS).any() else distant
+            fine = name if (micro * 1000 != nano).any() else fine  # Both wrap around alike.
+    if distant and fine:
+        raise InvalidInput(
+            f"{path}: {distant!r} has times beyond the years 1677 to 2262 and {fine!r} has nanoseconds, "
+            f"and no unit holds both; save it in microseconds, or use --type {distant}=skip"
+        )
+    return "us" if distant else "ns"
+
+
+def _ticks(path: Path, leaf: int, unit: str) -> Iterator[I64]:
+    import pyarrow.parquet as pq
+
+    with (
+        versions.opened(path) as stored,
+        pq.ParquetFile(stored, buffer_size=1 << 20, coerce_int96_timestamp_unit=unit) as file,
+    ):
+        for batch in file.reader.iter_batches(CHUNK_ROWS, range(file.num_row_groups), [leaf], False):
+            column = batch[0]
+            while column.type.num_fields:
+                column = column.flatten()[0] if pa.types.is_struct(column.type) else column.flatten()
+            yield column.drop_null().view(pa.int64()).to_numpy()

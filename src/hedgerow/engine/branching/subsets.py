@@ -17,7 +17,7 @@ import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
-from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.api.release import RELEASE
 from hedgerow.engine.branching import choosing
 from hedgerow.engine.branching.choosing import Choice

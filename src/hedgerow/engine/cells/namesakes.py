@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells.earlier_values import Cells, Side
+from hedgerow.engine.cells.value_revisions import Cells, Side
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.rules import rulings

@@ -13,8 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.cells import value_revisions
-from hedgerow.engine.cells.earlier_values import Cells, Side
-from hedgerow.engine.cells.value_revisions import NAMES, PAST
+from hedgerow.engine.cells.value_revisions import NAMES, PAST, Cells, Side
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, are_equal
 from hedgerow.engine.rules.rulings import Step

@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import ROW

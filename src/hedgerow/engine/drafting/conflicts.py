@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, producer_and_key
+from hedgerow.api.limits import is_key_column, producer_and_key
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.operation import writers

@@ -17,7 +17,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_steps
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import lineage
+from hedgerow.engine.history import descent
 from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import knows
@@ -146,7 +146,7 @@ async def _with_reruns(
 ) -> I64:
     """The cells with a write that only one side has. Both sides' cells list some, and the others are stored."""
     is_ours, is_theirs = [
-        await _had(engine, head, await lineage.subsets(engine, head), stored) for head in (side, other)
+        await _had(engine, head, await descent.subsets(engine, head), stored) for head in (side, other)
     ]
     times = await engine.times.of((stored.addresses >> POSITION_BITS) * (is_ours | is_theirs))
     writes = stored.cells << _TIME_BITS | times
@@ -157,7 +157,7 @@ async def _with_reruns(
     if len(at := np.flatnonzero(np.isin(stored.cells, unseen >> _TIME_BITS))):
         # A copy has merged the pins that it builds on, so its subsets are not among its first parents.
         earlier = {each async for each in earlier_commits(engine.commits, other, stored.addresses[at])}
-        subsets = [each for each in earlier if lineage.is_subset(await engine.commits.get(each))]
+        subsets = [each for each in earlier if descent.is_subset(await engine.commits.get(each))]
         unseen = np.setdiff1d(unseen, writes[at[await _had(engine, other, subsets, stored.take(at))]])
     found: I64 = unseen >> _TIME_BITS
     return found

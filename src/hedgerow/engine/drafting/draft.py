@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.access import NO_PRODUCER, Effect
-from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
+from hedgerow.api.limits import is_key_column, key_column, producer_and_key
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version

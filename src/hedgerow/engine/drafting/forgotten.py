@@ -15,7 +15,7 @@ from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import lineage
+from hedgerow.engine.history import descent
 from hedgerow.format.claims import I64, Claims, Mask
 from hedgerow.format.pack import Pointer
 
@@ -41,7 +41,7 @@ async def wholes(draft: Draft) -> dict[Pointer, Version]:
 
 
 async def sources(engine: Engine, head: Pointer) -> list[Pointer]:
-    return [each.parents[0] async for each in lineage.landmarks(engine, head) if lineage.is_subset(each)]
+    return [each.parents[0] async for each in descent.landmarks(engine, head) if descent.is_subset(each)]
 
 
 class Known(NamedTuple):

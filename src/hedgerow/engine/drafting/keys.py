@@ -14,10 +14,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.api.column_names import MEASURES, key_column
+from hedgerow.api.limits import MEASURES, key_column
 from hedgerow.engine.cells import dating, namesakes, old_twins, reruns, value_revisions
-from hedgerow.engine.cells.earlier_values import Cells, Side
-from hedgerow.engine.cells.value_revisions import WHOLE, Revisions
+from hedgerow.engine.cells.value_revisions import WHOLE, Cells, Revisions, Side
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import copied_removals, overruling, patches, suppressed
 from hedgerow.engine.drafting.cell_sets import ValueCells

@@ -9,7 +9,7 @@ import re
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.api.column_names import IMPORTER, MEASURES, SUPERSEDES, key_column
+from hedgerow.api.limits import IMPORTER, MEASURES, SUPERSEDES, key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.core import Engine

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.access import NO_PRODUCER
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import extensions, keys, patches

@@ -13,7 +13,7 @@ from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows, ask_rows
 from hedgerow.engine.graph.version import Difference, Version
-from hedgerow.engine.history import routes
+from hedgerow.engine.history import descent
 from hedgerow.engine.rules import merge_rules, questions
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, joined
@@ -44,7 +44,7 @@ async def held_apart(
     head = draft.attempt.branch(draft.branch)[0].head
     draft.rests_on_history |= bool(brought)
     return joined(
-        brought[time] for time in await routes.held_apart(draft.attempt, head, commit, brought, commit)
+        brought[time] for time in await descent.held_apart(draft.attempt, head, commit, brought, commit)
     )
 
 

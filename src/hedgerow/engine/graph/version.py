@@ -12,7 +12,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, keys_by_producer
+from hedgerow.api.limits import is_key_column, keys_by_producer
 from hedgerow.engine.graph.notebook import Notebook
 from hedgerow.format import _scattered, masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises

@@ -1,5 +1,5 @@
 """The store's side of audio that stays where it is. It never opens a source: clients do.
 
-`places` has the names that links may use. `absorbed` is what readers get. `writing.absorbing` stores
+`absorbed` has the names that links may use, and what readers get. `writing.absorbing` stores
 a link's bytes, on request or because of `meetings`.
 """

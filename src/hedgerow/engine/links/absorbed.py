@@ -1,8 +1,9 @@
-"""Reading rows that may have links. A payload is what was absorbed for its link, or is left to the reader.
+"""The places that links name, and reading rows that may have links.
 
 A row of the hidden branch only says where bytes were stored. If they are lost, the link counts as never absorbed.
 """
 
+import re
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeAlias
@@ -12,24 +13,28 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
+from hedgerow.api import limits
 from hedgerow.api.limits import ABSORBED
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.links import places
 from hedgerow.engine.operations import directory
-from hedgerow.errors import Unavailable
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import links, payloads
 from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Claims, Mask, claim_ids, distinct, grouped
-from hedgerow.format.links import LINK, UNREAD, Link
+from hedgerow.format.links import LINK, UNREAD, Link, stays_inside
 from hedgerow.format.payloads import APART
-from hedgerow.format.records import ref_in
+from hedgerow.format.records import PLACE, ref_in
 from hedgerow.format.states import SEEN
 from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.objects import Lost, Objects
+from hedgerow.storage.refs import Refs, scan_prefix
 from hedgerow.util.tasks import map_limited
+
+# ------------------------------------------------------------------------------------------------------------
+# Reading rows that may have links. A payload is what was absorbed for its link, or is left to the reader.
 
 SET_ASIDE = "damaged-audio"
 _LEAST_PLACED_BYTES = 512 << 10
@@ -221,9 +226,43 @@ async def _unreadable(objects: Objects, names: Collection[str]) -> dict[str, Cop
 
 async def _unread(engine: Engine, addresses: I64, linked: Mapping[int, bytes]) -> pa.Array:
     names = [Link.decode(link).place for link in linked.values()]
-    roots = await places.roots(engine.refs, set(names))
+    roots = await roots_of(engine.refs, set(names))
     ids = await lookup.ids_at(engine, addresses[list(linked)])
     columns = ids, pa.array(linked.values(), pa.binary()), pa.array(map(roots.get, names), pa.string())
     order = np.full(len(addresses), -1)
     order[list(linked)] = np.arange(len(linked))
     return pa.StructArray.from_arrays(columns, type=UNREAD).take(pa.array(order, mask=order < 0))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The folders and buckets that an administrator has named. A name can be moved, and is never taken away.
+
+_BUCKET = re.compile(r"s3://[A-Za-z0-9][\w.-]*(/.*)?", re.ASCII)
+
+
+async def listed(refs: Refs) -> dict[str, tuple[str, int]]:
+    """Each name's root and revision."""
+    found = await scan_prefix(refs, PLACE)
+    return {key.removeprefix(PLACE): (entry.value.decode(), entry.revision) for key, entry in found}
+
+
+async def roots_of(refs: Refs, names: Collection[str]) -> dict[str, str]:
+    return {name: root for name, (root, _) in (await listed(refs)).items() if name in names}
+
+
+async def require(refs: Refs, names: Collection[str]) -> None:
+    if names and (unknown := set(names) - (await roots_of(refs, names)).keys()):
+        raise InvalidInput(f"no place is named {min(unknown)!r:.200}: see `hedgerow link add`")
+
+
+async def name(refs: Refs, name: str, root: str, revision: int) -> None:
+    """The `revision` that the caller saw keeps a late try from undoing a later move."""
+    limits.check_plain_name("the place's name", name)
+    below = root.removeprefix("s3:/") if _BUCKET.fullmatch(root) else root
+    if not (below.startswith("/") and stays_inside(below[1:])):
+        raise InvalidInput(
+            f"a place is the whole path of a folder below /, or s3://bucket/prefix, not {root!r:.200}"
+        )
+    is_done = await refs.commit({PLACE + name: revision}, {PLACE + name: root.encode()})
+    if not is_done and await roots_of(refs, [name]) != {name: root}:
+        raise InvalidInput(f"the name {name!r} was given another place meanwhile")

@@ -17,7 +17,7 @@ from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.links import absorbed, places
+from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.errors import Unauthorized
 from hedgerow.format import links, payloads
@@ -83,7 +83,7 @@ async def _rows_of(engine: Engine, claims: Claims, sides: Sequence[Side], met: I
     """Indexes, above the addresses of the rows that the sides have there, and have removed or replaced."""
     found = [np.stack([met, side.found.rows[met]]) for side in sides]
     revised = met[np.any([side.found.revisions[met] for side in sides], axis=0)]
-    if len(revised) and await places.listed(engine.refs):
+    if len(revised) and await absorbed.listed(engine.refs):
         for version, side in sides:
             anchors = await row_revisions.anchors_of(engine.segments, side.take(revised))
             pairs = [(at, row) for at, each in zip(revised, anchors, strict=True) for row in each.values()]

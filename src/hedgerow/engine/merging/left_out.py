@@ -12,7 +12,7 @@ from functools import partial
 
 import numpy as np
 
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.drafting import moves
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, answers, ask, ask_times
@@ -20,7 +20,7 @@ from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import descent
 from hedgerow.engine.merging.revert_reach import Reach
-from hedgerow.engine.notes import repeats
+from hedgerow.engine.notes import merge_notes
 from hedgerow.engine.notes.known_reverts import Revert, Undone
 from hedgerow.engine.rules import questions, rulings, timings
 from hedgerow.engine.rules.merge_rules import Policy
@@ -43,13 +43,13 @@ async def count(
         each
         for each in reverts
         if not await each.spares(engine, work)
-        and not await repeats.was_counted(draft, work_id, work, each.commit.op_id)
+        and not await merge_notes.was_counted(draft, work_id, work, each.commit.op_id)
     ]
     counted = await _Search(draft, source_id, source, policy, reverts).count() if reverts else []
     if policy == "into" and draft.written:  # A repeat would lay what this overrules to those merges.
         counted += [each.commit.op_id for each in reverts if any(undone.overlays for undone in each.undone)]
     for op_id in dict.fromkeys(counted):
-        await repeats.note_counted(draft, work_id, work, op_id)
+        await merge_notes.note_counted(draft, work_id, work, op_id)
 
 
 @dataclass

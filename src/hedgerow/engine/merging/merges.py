@@ -41,7 +41,7 @@ from hedgerow.engine.merging import (
     renewals,
     spare_bases,
 )
-from hedgerow.engine.notes import known_reverts, old_keys, old_undos, repeats, revert_screen, reverted, union
+from hedgerow.engine.notes import known_reverts, merge_notes, old_keys, old_undos, revert_screen, reverted
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
@@ -171,11 +171,11 @@ class Merge:
         draft = await Draft.begin(attempt, self._into, fence)
         draft.source_id = source_id
         draft.order.kind = None if self._policy == "merge" or engine.is_scratch else "removal"
-        ours = union.Side(await engine.commits.get(ref.head), draft.target.notes)
-        theirs = union.Side(await engine.commits.get(source_id), source.notes)
-        draft.notes = await union.merged(ours, theirs)
-        difference = await repeats.difference(draft, source_id, theirs.commit, source)
-        forked, taken = union.fork_depth(ours, theirs), union.depth_taken(ours, theirs)
+        ours = merge_notes.Side(await engine.commits.get(ref.head), draft.target.notes)
+        theirs = merge_notes.Side(await engine.commits.get(source_id), source.notes)
+        draft.notes = await merge_notes.merged(ours, theirs)
+        difference = await merge_notes.difference(draft, source_id, theirs.commit, source)
+        forked, taken = merge_notes.fork_depth(ours, theirs), merge_notes.depth_taken(ours, theirs)
         suspects = await revert_screen.concerning(draft, source, difference, forked, taken)
         await reverted.refuse_repeat(draft, self._action, source, suspects, taken)
         await reverted.note_merge(draft, source, forked)

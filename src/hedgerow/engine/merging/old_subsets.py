@@ -7,7 +7,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import rows, withdrawing
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import lineage
+from hedgerow.engine.history import descent
 from hedgerow.engine.merging import renewals
 from hedgerow.engine.notes import known_reverts
 from hedgerow.engine.rules.merge_rules import Policy
@@ -26,7 +26,7 @@ async def bring_withdrawals(draft: Draft, source: Version, policy: Policy) -> No
     if not (source.manifest.removals and draft.target.manifest.rows):  # A subset counts as a removal.
         return
     engine, nearer = draft.engine, [source]
-    for subset_id in await lineage.subsets(engine, draft.source_id):
+    for subset_id in await descent.subsets(engine, draft.source_id):
         whole = await engine.commits.version(whole_id := (await engine.commits.get(subset_id)).parents[0])
         if await _lacks_removals(engine, subset_id):
             reverts = await known_reverts.beyond(draft.attempt, draft.target, source)

@@ -10,7 +10,7 @@ from hedgerow.engine.cells import withdrawals
 from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import descent, lineage, routes
+from hedgerow.engine.history import descent
 from hedgerow.engine.notes import known_reverts
 from hedgerow.engine.notes.known_reverts import Revert, Undone
 from hedgerow.engine.rules import questions
@@ -58,11 +58,13 @@ async def _ended(
     apart = None
     if await descent.descends(engine, side_id, undone.merge) or (
         side_id != draft.source_id
-        and await lineage.comes_from(engine, undone.merge.parents[1], undone.merge.line)
+        and await descent.comes_from(engine, undone.merge.parents[1], undone.merge.line)
         and await descent.descends(engine, side_id, await engine.commits.get(undone.merge.parents[1]))
     ):
         times = set((await engine.times.of(had)).tolist())
-        if not (apart := await routes.held_apart(draft.attempt, side_id, undone.merge, times, revert.commit)):
+        if not (
+            apart := await descent.held_apart(draft.attempt, side_id, undone.merge, times, revert.commit)
+        ):
             return found
     for segment in written:
         cells = RowCells(engine, await engine.segments.claims(segment))

@@ -27,7 +27,7 @@ from hedgerow.engine.drafting import keys
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Difference, Version
-from hedgerow.engine.history import descent, lineage
+from hedgerow.engine.history import descent
 from hedgerow.engine.notes import known_reverts, reverted
 from hedgerow.engine.notes.known_reverts import Undone
 from hedgerow.engine.reading import ancestry
@@ -194,7 +194,7 @@ async def _least_depth(
         if not await has_any(commit_id):
             return 0
         first = await commits.get(await ancestry.earliest(commits, commit_id, has_any, passes_subsets=False))
-        if lineage.is_subset(first):
+        if descent.is_subset(first):
             return first.depth
         commit_id, depth = first.parents[0], first.depth
     return depth
@@ -245,7 +245,7 @@ async def concerning(
 
 async def _fork_point(engine: Engine, head: Pointer, depth: int) -> Version:
     """Without one, the root, which holds nothing."""
-    return await engine.commits.version(await lineage.at_depth(engine, head, max(depth, 0)))
+    return await engine.commits.version(await descent.at_depth(engine, head, max(depth, 0)))
 
 
 def _may_have_rivals(ours: I64, theirs: I64) -> Mask:

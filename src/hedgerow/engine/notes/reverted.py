@@ -23,7 +23,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.conflicts import revert_conflict
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.history import lineage
+from hedgerow.engine.history import descent
 from hedgerow.engine.history.descent import (
     commit_of,
     descends,
@@ -286,7 +286,7 @@ class _Route:
 
 async def _continues(engine: Engine, commit: StoredCommit, earlier: StoredCommit, branch: str) -> bool:
     """Whether a commit is `earlier` with further ones, all of them made on a branch of this name."""
-    lines = await lineage.lines(engine, commit, earlier.depth)
+    lines = await descent.lines(engine, commit, earlier.depth)
     is_own = all(line.startswith(f"{branch}\t") for line, depth in lines.items() if depth > earlier.depth)
     return is_own and await follows(engine, commit, earlier)
 

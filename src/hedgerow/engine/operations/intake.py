@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api import limits
-from hedgerow.api.column_names import IMPORTER, OMITTED, SUPERSEDES, key_column
+from hedgerow.api.limits import IMPORTER, OMITTED, SUPERSEDES, key_column
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
 from hedgerow.format.claims import Claims, claim_ids, claim_texts, run_starts

@@ -10,7 +10,7 @@ from hedgerow.api import limits
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.links.places import require as require_places
+from hedgerow.engine.links.absorbed import require as require_places
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.payloads import healing, parts

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.api.column_names import producer_and_key
+from hedgerow.api.limits import producer_and_key
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet

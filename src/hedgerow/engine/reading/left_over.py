@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from hedgerow.api.column_names import IMPORTER
+from hedgerow.api.limits import IMPORTER
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts

@@ -12,8 +12,7 @@ import pyarrow as pa
 from blake3 import blake3
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, producer_and_key
-from hedgerow.api.limits import MAX_READ_ROWS
+from hedgerow.api.limits import MAX_READ_ROWS, is_key_column, producer_and_key
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.coordination import turns
 from hedgerow.engine.coordination.answers import Part

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
+from hedgerow.api.limits import is_key_column, key_column, producer_and_key
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges

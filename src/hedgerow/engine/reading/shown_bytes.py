@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.format import tree

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import derived, lookup, staleness
+from hedgerow.api.limits import key_column
+from hedgerow.engine.cells import lookup, staleness
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.graph.version import Version
@@ -59,7 +59,7 @@ async def page(
 ) -> Page:
     version = await engine.commits.version(commit_id)
     keys_exist = any(version.count(key_column(producer, key)) for key in keys)
-    record = await derived.get(engine, producer) if keys_exist else Derived()
+    record = await staleness.get(engine, producer) if keys_exist else Derived()
     rows, rest = np.zeros(0, np.int64), None
     if not may_be_any(record, commit_id, version, producer, keys):
         return Page(rows, {}, rows != 0, rest)
@@ -97,7 +97,7 @@ async def _begin(
         commit_id = (await engine.commits.get(commit_id)).parents[0]
     commit = await engine.commits.get(commit_id)
     usable = sorted(
-        (check for check in record.checks if derived.leads_to(check.place, commit)),
+        (check for check in record.checks if staleness.leads_to(check.place, commit)),
         key=lambda it: it.place.depth,
     )
     latest = {key: check for check in usable for key in check.keys}
@@ -121,6 +121,6 @@ async def _note(
     stale, search.stale = np.concatenate(search.stale), []
     if search.suspects.segments + len(search.suspects.rows) - len(stale) >= WORTH_NOTING and not engine.role:
         with suppress(HedgerowError):  # It is only a cache.
-            await derived.note(
-                engine, producer, keys, await derived.place_of(engine, commit_id), stale, search.checks
+            await staleness.note(
+                engine, producer, keys, await staleness.place_of(engine, commit_id), stale, search.checks
             )

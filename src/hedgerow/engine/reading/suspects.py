@@ -16,8 +16,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.engine.cells import derived, lookup, value_revisions
+from hedgerow.api.limits import is_key_column, key_column
+from hedgerow.engine.cells import lookup, staleness, value_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.data.segments import Kind
@@ -55,7 +55,7 @@ async def since(
     search = _Search(engine, version, check, producer, frozenset(keys), frozenset(inputs))
     found = []
     if check:
-        found.append(RowSet.of(derived.stale_in(check)))
+        found.append(RowSet.of(staleness.stale_in(check)))
         numbers, states, _ = await version.beyond(await engine.commits.version(check.place.commit))
     else:
         leaves = [np.stack(leaf) async for leaf in version.live()]
@@ -132,5 +132,5 @@ class _Search:
             return place.depth < checked.depth
         if place.line not in self._forked_since:
             commit = await self._engine.commits.get(place.commit)
-            self._forked_since[place.line] = derived.leads_to(checked, commit)
+            self._forked_since[place.line] = staleness.leads_to(checked, commit)
         return not self._forked_since[place.line]

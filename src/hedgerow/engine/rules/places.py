@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.api.column_names import PLACE_COLUMNS
+from hedgerow.api.limits import PLACE_COLUMNS
 from hedgerow.engine.rules.merge_rules import NAME_BYTES
 
 COLUMNS = (*PLACE_COLUMNS, "duration", "end")

@@ -10,7 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, namesakes, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
@@ -30,7 +30,7 @@ from hedgerow.engine.drafting.conflicts import Cause, Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.notes import detach_notes, old_undos, revert_screen, reverted
+from hedgerow.engine.notes import merge_notes, old_undos, revert_screen, reverted
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing, rows_at
@@ -120,7 +120,7 @@ async def detach(
     else:
         named = None
         await _detach_all(draft, producer, wanted)
-    detach_notes.note_detach(draft, Detached.of(producer, names, named))
+    merge_notes.note_detach(draft, Detached.of(producer, names, named))
     return await draft.land(f"the detach from {branch!r}")
 
 

@@ -8,7 +8,7 @@ from typing import NoReturn
 
 import numpy as np
 
-from hedgerow.api.column_names import key_column
+from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.revivals import Rows, Values, ask_rows, ask_values, lacks

@@ -7,12 +7,12 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, key_column, keys_by_producer
-from hedgerow.engine.cells import derived, lookup, row_revisions, value_revisions
+from hedgerow.api.limits import is_key_column, key_column, keys_by_producer
+from hedgerow.engine.cells import lookup, row_revisions, staleness, value_revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.notes import detach_notes
+from hedgerow.engine.notes import merge_notes
 from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.format import restrictions
@@ -75,9 +75,9 @@ class Reading:
         """
         draft, own = self.draft, {key_column(producer, key) for key in keys}
         if inputs := tuple(sorted(set(self.inputs) - {"id", "payload", *tested, *own})):
-            place = await derived.place_of(draft.engine, draft.attempt.branch(draft.branch)[0].head)
+            place = await staleness.place_of(draft.engine, draft.attempt.branch(draft.branch)[0].head)
             draft.derivation = Derivation(place, inputs)
-            await derived.declare(draft.engine, producer, keys, draft.derivation)
+            await staleness.declare(draft.engine, producer, keys, draft.derivation)
 
     async def were_detached(self, stored: I64) -> Mask:
         """Which of these revisions are removals that came after the reading."""
@@ -88,7 +88,7 @@ class Reading:
     async def _were_named(self, producer: str, keys: Sequence[str], rows: I64) -> Mask:
         """Which of the rows that were read have had one of these keys detached since, even if they lacked it."""
         engine, named = self.draft.engine, np.zeros(len(rows), bool)
-        async for commit_id, detached in detach_notes.since(self.draft, self.version):
+        async for commit_id, detached in merge_notes.since(self.draft, self.version):
             if detached.names_any(producer, keys):
                 version = await engine.commits.version(commit_id)
                 named |= detached.covers(await row_revisions.translate(engine, rows, self.version, version))

@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from hedgerow.backup import cut, filling, passes, protocol
+from hedgerow.backup import cut, passes, protocol, restoring
 from hedgerow.collect import holds, linked, logparts
 from hedgerow.engine.core import Engine
 from hedgerow.engine.links import absorbed
@@ -38,24 +38,24 @@ async def count_unread(engine: Engine, request: protocol.CountUnread) -> list[in
 
 @handler
 async def begin_restore(engine: Engine, request: protocol.BeginRestore) -> bool:
-    return await filling.begin(engine, request.nonce, request.cut)
+    return await restoring.begin(engine, request.nonce, request.cut)
 
 
 @handler
 async def find_lacking(engine: Engine, request: protocol.FindLacking) -> list[bool]:
-    return await filling.lacking(engine, request.names)
+    return await restoring.lacking(engine, request.names)
 
 
 @handler
 async def restore_object(engine: Engine, request: protocol.RestoreObject, data: pa.Table) -> None:
-    await filling.put(engine, request.nonce, request.cut, request.name, protocol.from_data(data))
+    await restoring.put(engine, request.nonce, request.cut, request.name, protocol.from_data(data))
 
 
 @handler
 async def restore_refs(engine: Engine, request: protocol.RestoreRefs) -> None:
-    await filling.load(engine, request.nonce, request.changes)
+    await restoring.load(engine, request.nonce, request.changes)
 
 
 @handler
 async def finish_restore(engine: Engine, request: protocol.FinishRestore) -> None:
-    await filling.finish(engine, request.nonce, request.cut, request.store, request.epoch)
+    await restoring.finish(engine, request.nonce, request.cut, request.store, request.epoch)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from hedgerow.api import limits
 from hedgerow.api.access import Caller, Permit
-from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import derived, lookup, staleness
+from hedgerow.api.limits import key_column
+from hedgerow.engine.cells import lookup, staleness
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.graph.version import Version
@@ -48,7 +48,7 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
     commit, version = await engine.commits.get(ref.head), await engine.commits.version(ref.head)
     rows = version.manifest.rows
     gaps = sum(rows - version.count(key_column(request.producer, key)) for key in request.keys)
-    record = derived.record_in(found.others[0])
+    record = staleness.record_in(found.others[0])
     may_be_stale = stale.may_be_any(record, ref.head, version, request.producer, request.keys)
     return protocol.Scope(
         ref.line,

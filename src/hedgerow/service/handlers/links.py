@@ -8,7 +8,7 @@ from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.collect import keys, linked, logparts
 from hedgerow.engine.core import Engine
-from hedgerow.engine.links import absorbed, meetings, places
+from hedgerow.engine.links import absorbed, meetings
 from hedgerow.engine.reading import reads
 from hedgerow.engine.writing import absorbing
 from hedgerow.errors import InvalidInput
@@ -26,12 +26,12 @@ _ENTRIES_A_LISTING = 1 << 16
 
 @handler
 async def list_places(engine: Engine, request: links.ListPlaces) -> dict[str, links.Place]:
-    return {name: links.Place(*each) for name, each in (await places.listed(engine.refs)).items()}
+    return {name: links.Place(*each) for name, each in (await absorbed.listed(engine.refs)).items()}
 
 
 @handler
 async def name_place(engine: Engine, request: links.NamePlace) -> None:
-    await places.name(engine.refs, request.name, request.root, request.revision)
+    await absorbed.name(engine.refs, request.name, request.root, request.revision)
 
 
 @handler

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
-from hedgerow.api.column_names import is_key_column
+from hedgerow.api.limits import is_key_column
 from hedgerow.api.outcomes import Commit, RefInfo, RefKind
 from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine

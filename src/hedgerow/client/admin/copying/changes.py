@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from hedgerow.api.column_names import key_column
-from hedgerow.client.admin.copying import pasts
+from hedgerow.api.limits import key_column
+from hedgerow.client.admin.copying import twins
 from hedgerow.client.admin.copying.ids import (
     NONE,
     Ids,
@@ -78,10 +78,10 @@ class Base(NamedTuple):
         changes = Changes.between(source, ours.id, pin.id)
         here, there = removed(ours), removed(theirs)
         returning = changes.added & there
-        dropped = pasts.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
+        dropped = twins.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
         # The pin may have such a sample's removal by another way, and then a merge of it does take the sample.
         gone = withdrawn(pin, lost := dropped & changes.lost) | kept_out(pin, ours, lost)
-        dropped -= gone - pasts.restored(source, ours.id, pin.id, known(pin, revised(ours, gone)))
+        dropped -= gone - twins.restored(source, ours.id, pin.id, known(pin, revised(ours, gone)))
         # A subset from before format 5 lacks its source's withdrawals, but a merge of it brings them.
         dropped -= withdrawn(pin, (dropped & here) - known(pin, dropped & here))
 
@@ -105,7 +105,7 @@ def replaced_since(store: Store, base: Snapshot, pin: Snapshot, ids: Ids) -> dic
         return {}
     differing = {column: compare(pin, base, ids, column)[0] for column in ("", *base.keys())}
     replaced = defaultdict[str, Ids](lambda: NONE)
-    for commit, passing in pasts.meetings(store, base.id, pin.id, ids):
+    for commit, passing in twins.meetings(store, base.id, pin.id, ids):
         passing = with_one_payload(then := store.snapshot(commit), base, passing)
         for column, each in differing.items():
             replaced[column] |= (asked := each & passing) - compare(then, base, asked, column)[0]
@@ -122,7 +122,7 @@ def takes_away(store: Store, old: Snapshot, new: Snapshot, bases: list[Snapshot]
         ids = with_one_payload(old, new, Ids.of(parts)) if column else Ids.of(parts)
         for base in bases:
             ids, _ = compare(base, old, ids, column)
-        if len(pasts.rejected(store, old.id, new.id, ids)) < len(ids):
+        if len(twins.rejected(store, old.id, new.id, ids)) < len(ids):
             return True
     return False
 

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from blake3 import blake3
 from msgspec.structs import replace
 
-from hedgerow.api.column_names import producer_and_key
+from hedgerow.api.limits import producer_and_key
 from hedgerow.api.request import Request
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.snapshot import Snapshot

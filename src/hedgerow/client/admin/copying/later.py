@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow.client.admin.copying import repeats
+from hedgerow.client.admin.copying import withdrawals
 from hedgerow.client.admin.copying.changes import Base
 from hedgerow.client.admin.copying.ids import (
     NONE,
@@ -27,8 +27,8 @@ from hedgerow.client.admin.copying.ids import (
     with_one_payload,
     withdrawn,
 )
-from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import (
+    Scratch,
     Writer,
     by_owner,
     in_steps,
@@ -158,8 +158,8 @@ class LaterCopy:
     def _undo_again(self) -> None:
         pin, bases, head = self._pin, self._bases, self._work.head()
         ids = self._withdrawn & _union(base.removed for base in bases)
-        self._work.remove(repeats.of_withdrawals(pin, bases, head, ids), withdraws=True)
-        for column, named in repeats.of_detaches(pin, bases, head):
+        self._work.remove(withdrawals.of_withdrawals(pin, bases, head, ids), withdraws=True)
+        for column, named in withdrawals.of_detaches(pin, bases, head):
             self._work.detach_named(column, named)
 
     def _write_rows(self, ids: Ids, writer: Writer) -> bool:

@@ -11,7 +11,7 @@ from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying import twins
 from hedgerow.client.admin.copying.changes import removals, takes_away
 from hedgerow.client.admin.copying.ids import Ids, compare, kept_out, shown, withdrawn
-from hedgerow.client.admin.copying.pasts import Past, commit_at, filtered_from
+from hedgerow.client.admin.copying.twins import Past, commit_at, filtered_from
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import HedgerowError
@@ -52,7 +52,7 @@ def refuse_skipping(
     others: dict[str, Snapshot],
 ) -> None:
     """`others` are the copies that the other store got by another way. No copy can build on them, so what the pin has
-    detached or reverted of theirs travels only after an earlier pin that shows it. Withdrawals are `left_behind`'s.
+    detached or reverted of theirs travels only after an earlier pin that shows it. See also `withdrawals`.
     """
     names = {ref.head: ref.name for ref in ours if others and twins.noted(ref)}
     past, carried = Past(source, pin.id), [Past(source, each.id) for each in bases]

@@ -1,9 +1,9 @@
 """Reads the refs out of the etcd in which 0.3.0 kept them. It is the only code that knows or needs etcd.
 
-- `old_copy`: each member opens a copy of its old folder in an etcd of its own, with the whole log applied.
-- `choice`: each member then reads the copy that has every acknowledged write, and checks it against the others.
-- `existing`: the same for a cluster with `[etcd]`.
-- `etcd_version`, `etcd_process` and `etcd_client` find, run and call it.
+- `choice`: each member opens a copy of its old folder in an etcd of its own, with the whole log applied. It then reads
+  the copy that has every acknowledged write, and checks it against the others.
+- `dump` is the form of those refs, and reads them where a cluster has `[etcd]`.
+- `etcd` finds, runs and calls the program, and `etcd_files` reads its files.
 - `last_file` checks the cluster file of any release before 0.7.0.
 
 The old folders are not changed, and go only once the journal serves. So after a crash it all starts again.
@@ -15,10 +15,10 @@ from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.migration import choice, existing, last_file
+from hedgerow.cluster.node.migration import choice, dump, last_file
+from hedgerow.cluster.node.migration.choice import COPY_FOLDER, OLD_FOLDER, OpenCopy
 from hedgerow.cluster.node.migration.dump import Dump
-from hedgerow.cluster.node.migration.etcd_version import find_etcd
-from hedgerow.cluster.node.migration.old_copy import COPY_FOLDER, OLD_FOLDER, OpenCopy
+from hedgerow.cluster.node.migration.etcd import find_etcd
 from hedgerow.cluster.node.protocol import FoundingState, OldCopy, Waiting
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets
@@ -46,7 +46,7 @@ class Migration(AbstractAsyncContextManager["Migration"]):
             # With fewer, these may be disks from before an upgrade that has long been made.
             if sum(state.is_upgrading for state in members.values()) < quorum and not salvage:
                 raise Waiting(f"{quorum} nodes with their folders from 0.3.0; put the original disks back")
-            return await existing.read(self._cluster.etcd, self._secrets.cluster_id)
+            return await dump.read_existing(self._cluster.etcd, self._secrets.cluster_id)
         copies = {node: state.old_copy for node, state in members.items() if state.old_copy}
         if any(not state.old_copy and not state.is_done for state in members.values()):
             return None
