@@ -63,6 +63,10 @@ async def restart_empty(rig):
             "mv secrets real; mount --bind -o ro real real; mkdir secrets; ln -s $PWD/real/* secrets",
             "Read-only",
         ),
+        (
+            "mv secrets real; mkdir secrets; ln -s $PWD/real/* secrets; mount --bind -o ro secrets secrets",
+            "founded cannot be written",
+        ),
         ("mv secrets real; mkdir secrets; mount -t tmpfs none secrets; cp real/* secrets", "in memory"),
         ("mv secrets real; mkdir secrets; mount -t ramfs none secrets; cp real/* secrets", "in memory"),
         ("mkdir all; mount -t tmpfs none all; cp -r secrets all; cd all", "None"),
@@ -88,7 +92,7 @@ def test_a_permit_counts_only_where_its_use_can_be_recorded(tmp_path, mounting, 
     assert words in subprocess.check_output(command, cwd=tmp_path, text=True, timeout=120)
 
 
-@pytest.mark.parametrize(("hours", "counts"), [(-100, True), (23, True), (25, False)])
+@pytest.mark.parametrize(("hours", "counts"), [(-100, False), (-23, True), (23, True), (25, False)])
 def test_a_permit_expires_however_new_its_copy_is(tmp_path, monkeypatch, hours, counts):
     with monkeypatch.context() as earlier:
         earlier.setattr(secrets, "_LIFETIME", secrets._LIFETIME - datetime.timedelta(hours=hours))

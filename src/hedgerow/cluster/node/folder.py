@@ -7,6 +7,7 @@ import fcntl
 import logging
 import os
 import re
+import tempfile
 import time
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
@@ -196,8 +197,8 @@ class Permit:
         """Why this node has no permit, if so. Its age is taken at the start, so none expires in a founding."""
         if not self._file.exists():
             return f"there is no {self._file}"
-        if self._first_seen - self._secrets.made_at > _LIFETIME:
-            return f"{self._file} is over a day old"
+        if abs(self._first_seen - self._secrets.made_at) > _LIFETIME:  # A slow clock shows no age.
+            return f"{self._file} is over a day old, or this machine's clock is wrong"
         return None
 
     def obstacle(self) -> str | None:
@@ -211,6 +212,10 @@ class Permit:
             write_private(real, real.read_bytes())
         except OSError as error:
             return f"{self._file} cannot be deleted ({error.strerror})"
+        try:  # The permit may be a link into another folder.
+            tempfile.TemporaryFile(dir=self._record.parent).close()
+        except OSError as error:
+            return f"{self._record} cannot be written ({error.strerror})"
         self._is_proven = True
         return None
 
