@@ -125,3 +125,30 @@ def test_the_new_times_may_be_in_other_columns_than_the_emptied_ones(lab, given,
     assert {name: row.get(name) for name in (*OLD, *given)} == dict.fromkeys(OLD) | given
     assert (row["import/duration"], row.get("payload_start")) == (0.5, 2.0 if whole else None)
     assert row["payload"] == (wav(0, 4) if whole else wav(16_000, 0.5))
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize("column", ["supervisions", "alignment"])
+def test_the_times_within_a_cut_are_among_its_times(lab, column, whole, is_removed):
+    source = {"type": "file", "channels": [0], "source": "r.wav"}
+    recording = {"id": "r", "sources": [source], "sampling_rate": 8000, "num_samples": 32000, "duration": 4.0}
+    part = {"id": "a", "start": 1.0, "duration": 2.0, "channel": 0}
+    said = part | {"recording_id": "r", "text": "hi", "alignment": {"word": [["hi", 1.5, 0.5]]}}
+    cut = part | {"supervisions": [said | {"start": 0.0}], "recording": recording, "type": "MonoCut"}
+    files = {"recordings.jsonl": jsonl(recording), "supervisions.jsonl": jsonl(said)}
+    files = {"cuts.jsonl": jsonl(cut)} if column == "supervisions" else files
+    before = lab.load(files | {"r.wav": wav(0, 4)}, whole_recordings=whole)
+    if is_removed:
+        lab.store.branch("main").remove(["a"])
+
+    def correct(table):
+        options = {"format": "csv", "restore": is_removed, "whole_recordings": whole}
+        return lab.load({"t.csv": table}, "t.csv", replace=True, **options)
+
+    assert correct("id,path,start,duration\na,r.wav,0.5,0.5\n") == ({} if is_removed else before)
+    assert lab.complaints().endswith(f"it lacks {column!r}")
+    assert correct("id,path,start,duration\na,r.wav,1.0,2.0\n")["a"][column] == before["a"][column]
+    assert lab.report.left_out == 0
+    row = correct(f"id,path,start,duration,{column}\na,r.wav,0.5,0.5,\n")["a"]
+    assert (row.get(column), row["import/duration"], row["text"]) == (None, 0.5, "hi")

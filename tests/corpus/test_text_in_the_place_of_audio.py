@@ -170,6 +170,13 @@ def test_samples_with_no_header_are_not_taken_for_text():
         assert not any(kind_of_text(bytes(draw.choices(quiet, k=160))) for _ in range(2000))
 
 
+def test_a_whole_recording_of_unknown_length_is_named_though_its_row_has_times(lab):
+    rows = lab.load(LAYOUTS["parts"](b"404: Not Found"), whole_recordings=True)
+    assert rows["b"]["import/duration"] == 0.1
+    assert (lab.report.left_out, lab.report.unknown_length) == (0, 1)
+    assert any(note.endswith("may be no audio: b") for note in lab.report.notes)
+
+
 def test_clips_of_unknown_length_are_counted_and_named(lab, monkeypatch):
     monkeypatch.setattr("hedgerow.corpus.writes.BATCH_BYTES", 1)
     files = {f"{n:02}.wav": "Entry not found" for n in range(25)} | {"good.wav": GOOD}

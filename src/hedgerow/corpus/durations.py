@@ -18,12 +18,22 @@ from hedgerow.corpus.names import DURATION_KEY, PLACE_COLUMNS, TIME_COLUMNS_KEY,
 
 def seconds_of(rows: pa.Table) -> tuple[np.ndarray, np.ndarray]:
     """Each clip's length or NaN, and whether its headers claim another. A clip may be a part of its payload."""
+    seconds, misleads = _of_payloads(rows)
+    return _of_clips(rows, seconds), misleads
+
+
+def _of_payloads(rows: pa.Table) -> tuple[np.ndarray, np.ndarray]:
     seconds, misleads = map(np.concatenate, zip(*map(_measure, rows["payload"].chunks), strict=True))
+    return seconds, misleads
+
+
+def _of_clips(rows: pa.Table, seconds: np.ndarray) -> np.ndarray:
+    """Given their payloads' lengths. A part of one that has none lasts as long as its row says."""
     if "payload_start" in rows.column_names:
         names = [name for name in rows.column_names if name in (*PLACE_COLUMNS, *places.LENGTH_COLUMNS)]
         wholes = np.nan_to_num(seconds, nan=math.inf).tolist()
         seconds = np.array(list(map(places.length, cells_of(rows.select(names)), wholes)))
-    return np.where(np.isfinite(seconds), seconds, np.nan), misleads
+    return np.where(np.isfinite(seconds), seconds, np.nan)
 
 
 def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
@@ -33,14 +43,18 @@ def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     return seconds, misleads
 
 
-def with_keys(rows: pa.Table, options: Options, is_placed: bool, corrects: bool) -> pa.Table:
-    """Adds each key, and whether each of its values `SUPERSEDES` one that is there.
+def with_keys(
+    rows: pa.Table, options: Options, is_placed: bool, corrects: bool
+) -> tuple[pa.Table, list[str]]:
+    """Adds each key, and whether each of its values `SUPERSEDES` one that is there. Gives the unmeasured ids too.
 
     `is_placed` says that the import made the rows' places, which an export states by itself.
     """
     if "payload" not in rows.column_names:
-        return rows
-    seconds, misleads = seconds_of(rows)
+        return rows, []
+    wholes, misleads = _of_payloads(rows)
+    seconds = _of_clips(rows, wholes)
+    is_unmeasured = pc.and_(rows["payload"].is_valid(), pa.array(~np.isfinite(wholes + seconds)))
     keys = {DURATION_KEY: (pa.array(seconds, from_pandas=True), pa.array(misleads))}
     if options.time_columns or (is_placed and "payload_start" in rows.column_names):
         chosen = (chosen_column(rows.column_names, name) or name for name in options.time_columns or ())
@@ -48,7 +62,7 @@ def with_keys(rows: pa.Table, options: Options, is_placed: bool, corrects: bool)
         keys[TIME_COLUMNS_KEY] = pc.if_else(is_part, ",".join(chosen), None), pa.repeat(corrects, len(rows))
     for name, (column, flags) in keys.items():
         rows = rows.append_column(name, column).append_column(name + SUPERSEDES, flags)
-    return rows
+    return rows, list(rows["id"].filter(is_unmeasured).to_pylist())
 
 
 def were_changed(rows: pa.Table, held: Held) -> bool:
@@ -63,16 +77,7 @@ def were_changed(rows: pa.Table, held: Held) -> bool:
     return not all(isinstance(held, float) and abs(held - new) <= sound.ROUNDING_S for held, new in pairs)
 
 
-def of_unknown_length(rows: pa.Table) -> list[str]:
-    """The ids of those of these rows, which have their keys, whose payloads could not be measured."""
-    if DURATION_KEY not in rows.column_names:
-        return []
-    return list(
-        rows["id"].filter(pc.and_(rows["payload"].is_valid(), rows[DURATION_KEY].is_null())).to_pylist()
-    )
-
-
 def unknown_lengths_note(count: int, first: list[str]) -> str:
     rest = f", and {count - len(first):,} more" * (count > len(first))
     clips = "1 clip has" if count == 1 else f"{count:,} clips have"
-    return f"{clips} no known length, so no {DURATION_KEY}, and may be no audio: {', '.join(first)}{rest}"
+    return f"{clips} no known length, and may be no audio: {', '.join(first)}{rest}"

@@ -15,6 +15,8 @@ from hedgerow.corpus.times import as_seconds, is_time, span_columns
 _AGREE_S = sound.ROUNDING_S + sound.WHOLE_WITHIN_S
 LENGTH_COLUMNS = ("duration", "end")
 """The first that a row has says where its part stops, unless it has a `payload_duration`."""
+INNER_TIMES = ("supervisions", "alignment", "tracks")
+"""Lhotse's columns that hold times within a row's audio."""
 
 
 def span(row: Mapping[str, Any], seconds: float = math.inf) -> tuple[float, float]:
@@ -66,8 +68,9 @@ def may_place(names: Collection[str]) -> bool:
 
 def times(row: Mapping[str, Any]) -> set[str]:
     """The columns in which a row has a time: those of usual names, and those that its import was told of."""
+    inner = {name for name in INNER_TIMES if row.get(name) not in (None, "", "{}", "[]", {}, [])}
     usual = {name for name in chain(*span_columns(frozenset(row))) if is_time(row[name])}
-    return usual | {name for name in chosen(row) if row.get(name) not in (None, "")}
+    return inner | usual | {name for name in chosen(row) if row.get(name) not in (None, "")}
 
 
 def chosen(row: Mapping[str, Any]) -> set[str]:

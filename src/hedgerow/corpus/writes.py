@@ -31,7 +31,7 @@ from hedgerow.corpus.corrections import (
     with_whole_supervisions,
     without_guesses,
 )
-from hedgerow.corpus.durations import of_unknown_length, unknown_lengths_note, were_changed, with_keys
+from hedgerow.corpus.durations import unknown_lengths_note, were_changed, with_keys
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.ids import NotAnId
 from hedgerow.corpus.inventory import NAMES_SHOWN
@@ -174,10 +174,10 @@ def _import(store: Store, into: str, held: Held, corpus: Corpus, tally: Tally, h
         is_placed = any("payload_start" in chunk.places for chunk in batch)
         batch = list(map(with_links, batch))
         for table in _with_omissions(batch) if replace else [_concat(batch)]:
-            table = with_keys(table, settings, is_placed, replace)
+            table, unknown = with_keys(table, settings, is_placed, replace)
             made, left, mended, _ = _write_rows(branch, table, how)
             commits, refused, stored = commits + made, refused | left, stored | mended
-            unmeasured += (sample for sample in of_unknown_length(table) if sample not in left)
+            unmeasured += (sample for sample in unknown if sample not in left)
             is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
             if (
                 made

@@ -113,6 +113,7 @@ class Review(Comparison):
     """What merging the commit `new` into the commit `old` would change.
 
     If there is a `conflict`, the counts and the changes are those of a merge with `prefer="into"`, if that can be made.
+    If a review with `prefer` has one, it shows no changes.
     """
 
     def __init__(self, session: Session, answer: Reviewed) -> None:
