@@ -14,6 +14,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 from world import MemoryObjects, MemoryRefs, SimulatedLoop
 
+from hedgerow.cluster.calls.peers import Chooser
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders, storing
 from hedgerow.cluster.indexing.catalog import Catalog
 from hedgerow.cluster.indexing.home import home_handlers
@@ -33,18 +34,22 @@ from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import retry
 
 
-class Process:
+class Process(Chooser):
     """`Peers`, with a map of its own that may be stale."""
 
     def __init__(self, network, name, map):
-        self.network, self.name, self.avoided = network, name, Counter()
+        super().__init__()
+        self.network, self.name = network, name
         self.live = LiveMap(SimpleNamespace(nodes=[]), network.node(name), map, self)
 
-    def avoid(self, node, role):
-        self.avoided[node] = asyncio.get_running_loop().time() + 10
+    def now(self):
+        return asyncio.get_running_loop().time()
 
-    def is_avoided(self, node, role):
-        return asyncio.get_running_loop().time() < self.avoided[node]
+    def call(self, *arguments):
+        return self.network.call(*arguments)
+
+    def is_suspect(self, node, role):
+        return self.network.is_suspect(node, role)
 
     def __getattr__(self, name):
         return getattr(self.network, name)
@@ -230,9 +235,6 @@ class Network:
 
     def is_suspect(self, node, role):
         return node.name not in (self.machines if role == "home" else self.servers)
-
-    def healthy_first(self, nodes, role):
-        return sorted(nodes, key=lambda node: self.is_suspect(node, role))
 
     # As `Log`.
 

@@ -15,6 +15,7 @@ from zlib import crc32
 
 from world import SimulatedLoop, in_this_thread
 
+from hedgerow.cluster.calls.peers import Chooser
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.first import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
@@ -149,10 +150,11 @@ class Journal:
             raise Unavailable("the journal does not answer")
 
 
-class Peers:
+class Peers(Chooser):
     """A process's view of the network. A call that it gives up on may still run, much later."""
 
     def __init__(self, world, machine):
+        super().__init__()
         self._world, self._machine = world, machine
         self._suspect_until = {}
         self.live = LiveMap(world.cluster, machine.node, world.map, Journal(world, machine))
@@ -168,11 +170,8 @@ class Peers:
     def is_suspect(self, node, role):
         return self._suspect_until.get(node.id, 0) > self._world.loop.now
 
-    def is_behind(self, node, role):
-        return False
-
-    def healthy_first(self, nodes, role):
-        return sorted(nodes, key=lambda node: self.is_suspect(node, role))
+    def now(self):
+        return self._world.loop.now
 
     async def _carry(self, target, method, body, reply):
         world, loop = self._world, self._world.loop

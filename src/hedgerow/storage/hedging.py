@@ -15,7 +15,10 @@ _HUNG_SECONDS = 5
 
 
 class Hedging:
-    """Races slow calls. While over a tenth are slow, that would add to an overload, so only those that seem hung."""
+    """A budget for racing slow calls.
+
+    While over a tenth of calls are slow, racing them would add to an overload. So only those that seem hung are raced.
+    """
 
     def __init__(self) -> None:
         self._credit = _SLOW_BURST
@@ -28,14 +31,6 @@ class Hedging:
 
     def note(self, was_slow: bool) -> None:
         self._credit = min(max(self._credit + _SLOW_SHARE - was_slow, 0), _SLOW_BURST)
-
-    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float) -> T:
-        clock = asyncio.get_running_loop().time
-        began = clock()
-        try:
-            return await first_answer(attempts, self.delay(hedge_after))
-        finally:
-            self.note(clock() - began > hedge_after)
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float | None) -> T:

@@ -21,7 +21,7 @@ from hedgerow.cluster.calls.peers import ranked
 from hedgerow.cluster.calls.traffic import Traffic, Waits, traffic_of, waits
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.storage.hedging import Hedging
+from hedgerow.storage.hedging import Hedging, first_answer
 from hedgerow.storage.objects import Absent
 
 
@@ -205,12 +205,19 @@ def test_racing_stops_while_many_calls_are_slow_and_then_resumes():
         async def fail():
             raise Unavailable("it is down")
 
-        answers = [await hedging.first_answer([slow, other], 0) for _ in range(300)]
+        async def raced(*attempts):
+            answer = await first_answer(attempts, hedging.delay(0))
+            hedging.note(was_slow=attempts[0] is slow)
+            return answer
+
+        answers = [await raced(slow, other) for _ in range(300)]
         assert set(answers[:100]) == {"raced"} and answers[200:].count("raced") <= 10
-        assert {await hedging.first_answer([fail, other], 0) for _ in range(20)} == {"raced"}
+        while hedging.has_credit():
+            hedging.note(was_slow=True)
+        assert await raced(fail, other) == "raced"
         for _ in range(20):
-            await hedging.first_answer([other], 10_000)
-        assert await hedging.first_answer([slow, other], 0) == "raced"
+            await raced(other)
+        assert await raced(slow, other) == "raced"
 
     asyncio.run(work())
 

@@ -51,9 +51,12 @@ class Method(Generic[Request, Answer]):
     async def call(self, peers: Peers, node: Node, request: Request) -> Answer:
         return self.answer_in(await peers.call(node, self._role, self._name, msgpack.encode(request)))
 
-    async def first(self, peers: Peers, nodes: Sequence[Node], request: Request) -> Answer:
-        """The answer of the first node that gives one."""
-        return self.answer_in(await peers.first(nodes, self._role, self._name, msgpack.encode(request)))
+    async def first(
+        self, peers: Peers, nodes: Sequence[Node], request: Request, hedge_after: float | None = None
+    ) -> Answer:
+        """The answer of the first node that gives one, as in `Peers.first`."""
+        body = msgpack.encode(request)
+        return self.answer_in(await peers.first(nodes, self._role, self._name, body, hedge_after))
 
     async def each(self, peers: Peers, nodes: Sequence[Node], request: Request) -> dict[str, Answer]:
         """The answers of the nodes that can be reached, by id."""

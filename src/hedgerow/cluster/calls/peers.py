@@ -1,9 +1,16 @@
-"""Calls to other nodes: whom to ask, and when to ask someone else."""
+"""Calls to other nodes: whom to ask, and when to ask someone else.
+
+A caller lists the nodes that could answer in the order that it prefers, and `healthy_first` moves those in trouble to
+the end, by their `Score`. `first` then tries them in turn, and can race a slow one with the next.
+Puts and questions to the index spread their load by measured times instead: see `delays`.
+"""
 
 import asyncio
+from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from enum import IntEnum, auto
 from functools import cached_property, partial
 from pathlib import Path
 from time import monotonic
@@ -30,6 +37,20 @@ _COLD_BULK_BYTES = 32 << 10
 _BEHIND_SECONDS = 0.1
 
 
+class Score(IntEnum):
+    """How likely a call to a process is to be delayed. The lowest is the best."""
+
+    WELL = auto()
+    BEHIND = auto()
+    """A new call would wait behind old ones."""
+    BESIDE_A_SUSPECT = auto()
+    """Another process of its machine is suspect, and machines mostly fail whole."""
+    RECOVERING = auto()
+    """It was suspect a moment ago, and its own connections may not be back yet."""
+    AVOIDED = auto()
+    SUSPECT = auto()
+
+
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
     """Order nodes by rendezvous hashing: adding or removing one leaves the others' order as it was."""
     return sorted(nodes, key=lambda node: xxh3_64_intdigest(f"{node.name}\0{key}".encode()))
@@ -40,12 +61,72 @@ def candidates(nodes: Iterable[Node], job: str) -> list[Node]:
     return sorted(ranked(job, nodes), key=lambda node: (node.storage or node.index, node.refs))
 
 
-class Peers:
+class Chooser(ABC):
+    """The choice among peers, apart from the connections, so that simulated networks use the same."""
+
+    def __init__(self) -> None:
+        self._avoided_until: dict[tuple[str, Role], float] = {}
+
+    @abstractmethod
+    async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes: ...
+
+    @abstractmethod
+    def is_suspect(self, node: Node, role: Role | None) -> bool: ...
+
+    def is_behind(self, node: Node, role: Role) -> bool:
+        return False
+
+    def is_recovering(self, node: Node, role: Role) -> bool:
+        return False
+
+    def now(self) -> float:
+        return monotonic()
+
+    def is_avoided(self, node: Node, role: Role) -> bool:
+        return self.now() < self._avoided_until.get((node.id, role), 0)
+
+    def avoid(self, node: Node, role: Role, seconds: float = AVOIDED_SECONDS) -> None:
+        """Prefer others to a process that answers pings, but has failed a call. Its disk or its links may be down."""
+        self._avoided_until[node.id, role] = self.now() + seconds
+
+    def score(self, node: Node, role: Role) -> Score:
+        """The worst that this process knows of another."""
+        if self.is_suspect(node, role):
+            return Score.SUSPECT
+        if self.is_avoided(node, role):
+            return Score.AVOIDED
+        if role == "home":
+            # A queue or a run works best with all its callers at one home, so they may not differ over mere hints.
+            return Score.RECOVERING if self.is_recovering(node, role) else Score.WELL
+        if self.is_suspect(node, None):
+            return Score.BESIDE_A_SUSPECT
+        # Calls to other roles wait on purpose, for a batch or for the log.
+        return Score.BEHIND if role == "blobs" and self.is_behind(node, role) else Score.WELL
+
+    def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
+        """Order nodes by their scores. Equals keep their order, which is the caller's own preference."""
+        return sorted(nodes, key=lambda node: self.score(node, role))
+
+    async def first(
+        self,
+        candidates: Sequence[Node],
+        role: Role,
+        method: str,
+        body: Body,
+        hedge_after: float | None = None,
+    ) -> bytes:
+        """The first answer of the candidates, healthy ones first. With `hedge_after`, the next races a slow one."""
+        nodes, failover = self.healthy_first(candidates, role), Failover(self, role)
+        return await first_answer((partial(failover.call, node, method, body) for node in nodes), hedge_after)
+
+
+class Peers(Chooser):
     """One process's connections to the cluster. Use it from one event loop."""
 
     ranked = staticmethod(ranked)
 
     def __init__(self, cluster: Cluster, me: Node) -> None:
+        super().__init__()
         self._cluster, self._me = cluster, me
         secrets = Secrets(Path(cluster.secrets))
         self._secret = secrets.peer_secret
@@ -53,7 +134,6 @@ class Peers:
         self._links: dict[tuple[str, str, int, bool], Link] = {}
         self._once_suspect: defaultdict[str, frozenset[Link]] = defaultdict(frozenset)
         """By node. Other threads read them."""
-        self._avoided_until: dict[tuple[str, Role], float] = {}
         self.on_suspicion: list[Callable[[Node, Role], None]] = []
         """Each is called as soon as a process becomes suspect."""
 
@@ -100,7 +180,7 @@ class Peers:
     def is_suspect(self, node: Node, role: Role | None) -> bool:
         """Whether the process failed to answer, and has not been heard from since.
 
-        With no role, whether any of the node's has. Machines mostly fail whole, so the rest are best avoided.
+        With no role, whether any process of the node is suspect.
         """
         if role is None:
             return node.id in self._once_suspect and any(it.suspect for it in self._once_suspect[node.id])
@@ -115,32 +195,9 @@ class Peers:
         link = self._links.get((node.id, node.host, node.ports[role], False))
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
-    def is_avoided(self, node: Node, role: Role) -> bool:
-        """Whether it lately failed a call that another node then answered. Its links to the others may be cut."""
-        return monotonic() < self._avoided_until.get((node.id, role), 0)
-
-    def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
-        def ailments(node: Node) -> tuple[bool, bool, bool]:
-            link = self._links.get((node.id, node.host, node.ports[role], False))
-            is_recovering = link is not None and link.is_recovering
-            return self.is_suspect(node, role), self.is_avoided(node, role), is_recovering
-
-        return sorted(nodes, key=ailments)
-
-    async def first(
-        self,
-        candidates: Sequence[Node],
-        role: Role,
-        method: str,
-        body: Body,
-        hedge_after: float | None = None,
-    ) -> bytes:
-        """Call the candidates in order, ailing ones last, as `first_answer` does."""
-        nodes, failover = self.healthy_first(candidates, role), Failover(self, role)
-        return await first_answer((partial(failover.call, node, method, body) for node in nodes), hedge_after)
-
-    def avoid(self, node: Node, role: Role) -> None:
-        self._avoided_until[node.id, role] = monotonic() + AVOIDED_SECONDS
+    def is_recovering(self, node: Node, role: Role) -> bool:
+        link = self._links.get((node.id, node.host, node.ports[role], False))
+        return link is not None and link.is_recovering
 
     async def close(self) -> None:
         links, self._links = self._links, {}
@@ -172,7 +229,7 @@ class Failover:
     So trouble that all nodes have, or that is the call's own, moves no work.
     """
 
-    def __init__(self, peers: Peers, role: Role) -> None:
+    def __init__(self, peers: Chooser, role: Role) -> None:
         self._peers = peers
         self._role = role
         self._failed: list[Node] = []

@@ -2,11 +2,11 @@
 
 import asyncio
 from collections import Counter
-from time import monotonic
 from typing import TypeVar
 
 from hedgerow.api.request import Request
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.api.timeouts import AVOIDED_SECONDS
+from hedgerow.cluster.calls.peers import Peers, Score
 from hedgerow.cluster.front.deputy import send_to_front
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.cluster.settings.secrets import Secrets
@@ -17,7 +17,8 @@ T = TypeVar("T")
 
 _MOST_AT_ONCE = 32
 """More would outrun the process that takes their answers."""
-_AVOIDED_SECONDS = 30
+_AVOIDED_SECONDS = 3 * AVOIDED_SECONDS
+"""Fronts are not pinged, so each try at one that is down costs a whole timeout."""
 
 
 class FrontDelegates:
@@ -26,16 +27,14 @@ class FrontDelegates:
         self._peers = peers
         self._threads = Pool(_MOST_AT_ONCE)
         self._under_way = Counter[str]()
-        self._avoided_until: dict[str, float] = {}
 
     @property
     def count(self) -> int:
         return min(_MOST_AT_ONCE, len(self._peers.live.active()) * max(2, self._peers.live.me.cores))
 
     async def call(self, request: Request[T]) -> T:
-        now, peers = monotonic(), self._peers
-        nodes = [it for it in peers.live.active() if self._avoided_until.get(it.id, 0) < now]
-        if not (nodes := [it for it in nodes if not peers.is_suspect(it, None)]):
+        peers = self._peers
+        if not (nodes := [it for it in peers.live.active() if peers.score(it, "front") == Score.WELL]):
             raise Unavailable("no front answers")
         node = min(nodes, key=lambda it: self._under_way[it.id])
         self._under_way[node.id] += 1
@@ -45,7 +44,7 @@ class FrontDelegates:
             answer: T = (await sent)[0]
             return answer
         except HedgerowError:
-            self._avoided_until[node.id] = monotonic() + _AVOIDED_SECONDS
+            peers.avoid(node, "front", _AVOIDED_SECONDS)
             raise
         finally:
             self._under_way[node.id] -= 1

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Iterator
-from functools import partial
 from typing import NamedTuple
 
 from hedgerow.cluster.calls.peers import Peers
@@ -13,7 +12,6 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches, divide, unsqueeze_matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.slots import ALL, members
-from hedgerow.storage.hedging import first_answer
 from hedgerow.util.tasks import map_limited, offload
 
 _CROWD_HEDGE_SECONDS = 1.5
@@ -77,9 +75,8 @@ class Division:
                 None if left_out is None else left_out.tolist(),
                 self._peers.live.map.voters_term,
             )
-            nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
-            attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
-            return portion, await first_answer(attempts, _CROWD_HEDGE_SECONDS)
+            nodes = sorted(part.holders, key=lambda it: it.zone)[::-1]
+            return portion, await protocol.CROWD.first(self._peers, nodes, request, _CROWD_HEDGE_SECONDS)
 
         steps = self._divide(claims, upto)
         return await _join(claims, [each for step in steps for each in await map_limited(ask, step)])

@@ -16,7 +16,7 @@ from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
-from hedgerow.cluster.calls.peers import Failover, Peers
+from hedgerow.cluster.calls.peers import Failover, Peers, Score
 from hedgerow.cluster.calls.traffic import waits
 from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, HURRY, OLDEST_SECONDS, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
@@ -248,7 +248,7 @@ class JournalRefs:
 
     async def _home(self, tried: list[Node]) -> Node:
         leader, peers = self._leader or await self._find(), self._peers
-        if not (leader in tried or peers.is_suspect(leader, "home") or peers.is_avoided(leader, "home")):
+        if leader not in tried and peers.score(leader, "home") < Score.AVOIDED:
             return leader
         untried = [node for node in (leader, *self._members) if node not in tried]
         return peers.healthy_first(untried or [leader], "home")[0]

@@ -9,7 +9,7 @@ from functools import cache
 from typing import NamedTuple, TypeAlias
 
 from hedgerow.api.timeouts import HUNG_READ_SECONDS, READ_HEDGE_SECONDS
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, Score
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import READ
 from hedgerow.cluster.replicas.search import Search
@@ -60,15 +60,15 @@ class Asker:
         self._misses: dict[str, tuple[int, float]] = {}
         """For each machine, by how many its misses have lately outweighed its hits, and until when."""
 
-    def nearness(self) -> Callable[[str], tuple[bool, bool, float]]:
+    def nearness(self) -> Callable[[str], tuple[Score, bool, float]]:
         """A key that sorts the holders of whole copies. Reads that share it go to few machines."""
         peers, me = self._peers, self._peers.live.me
 
         @cache
-        def distance(id: str) -> tuple[bool, bool, float]:
+        def distance(id: str) -> tuple[Score, bool, float]:
             node = peers.live.node(id)
-            is_slow = bool(self._left[id]) or peers.is_behind(node, "blobs") or peers.is_suspect(node, None)
-            return is_slow, not (me.storage and node.zone == me.zone), random.random()
+            score = max(peers.score(node, "blobs"), Score.BEHIND if self._left[id] else Score.WELL)
+            return score, not (me.storage and node.zone == me.zone), random.random()
 
         return distance
 

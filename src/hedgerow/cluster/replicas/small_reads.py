@@ -18,7 +18,8 @@ from hedgerow.util.tasks import map_limited
 _NAMES_A_CALL = 4096
 _HASHES_A_STEP = 512
 _PATIENCE_SECONDS = 3
-_AVOIDED_SECONDS = 30
+_AVOIDED_SECONDS = 10 * _PATIENCE_SECONDS
+"""So a disk that hangs takes at most a tenth of the reader's time."""
 
 
 class SmallReader:
@@ -26,16 +27,17 @@ class SmallReader:
         self._disk = disk
         self._peers = peers
         self._owners = peers.live.derived(lambda map: cache(lambda slot: tuple(map.layout.owners(slot, 1))))
-        self._avoided_until: dict[str, float] = {}
 
     async def get(self, names: Sequence[str]) -> dict[str, bytes]:
         live, found = self._peers.live, dict[str, bytes]()
-        owners_of, now = self._owners(), asyncio.get_running_loop().time()
+        owners_of, me = self._owners(), live.me
 
         @cache
-        def distance(id: str) -> tuple[bool, bool, bool]:
-            is_slow = self._avoided_until.get(id, 0) > now or self._peers.is_suspect(live.node(id), None)
-            return is_slow, id != live.me.id, live.node(id).zone != live.me.zone
+        def holder(owners: tuple[str, ...]) -> str:
+            nearest_first = sorted(
+                map(live.node, owners), key=lambda it: (it.id != me.id, it.zone != me.zone)
+            )
+            return self._peers.healthy_first(nearest_first, "blobs")[0].id
 
         async def read(call: tuple[str, list[str]]) -> None:
             for at, (name, data) in enumerate((await self._ask(*call)).items()):
@@ -44,7 +46,6 @@ class SmallReader:
                 if name.endswith(digest_of(data).hex()):
                     found[name] = data
 
-        holder = cache(lambda owners: min(owners, key=distance))
         asked = defaultdict[str, list[str]](list)
         for name in names:
             asked[holder(owners_of(slot_of(name)))].append(name)
@@ -65,5 +66,5 @@ class SmallReader:
                 if id == live.me.id:
                     return await self._disk.objects.read_small(names)
                 return await READ_SMALL.call(self._peers, live.node(id), names)
-        self._avoided_until[id] = asyncio.get_running_loop().time() + _AVOIDED_SECONDS
+        self._peers.avoid(live.node(id), "blobs", _AVOIDED_SECONDS)
         return {}
