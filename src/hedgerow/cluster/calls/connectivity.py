@@ -16,7 +16,8 @@ _FRESH_SECONDS = 0.25
 
 
 class Reach:
-    """An answer from the refs proves that we reach a majority. Without one, the members themselves are asked."""
+    """Whether this process reaches a majority of the journal's members. Any answer from the leader proves that, and
+    without one the members are asked."""
 
     def __init__(self, peers: Peers, members: Callable[[], list[Node]]) -> None:
         self._peers = peers
@@ -28,7 +29,7 @@ class Reach:
         self._proved_at = monotonic()
 
     def is_lost(self) -> bool:
-        """Whether nothing has settled the doubt that the last call raised. Call it at intervals."""
+        """Whether the members that the last call of this method asked have yet to answer. Call it at intervals."""
         is_lost = self._doubted_at > self._proved_at
         if monotonic() - self._proved_at > _FRESH_SECONDS and (not self._asking or self._asking.done()):
             self._doubted_at, self._asking = monotonic(), spawn(self._ask_around())

@@ -12,7 +12,7 @@ class Delay:
     seconds: float = 0
     timed_at: float = 0
     calls: int = 0
-    """Those under way."""
+    """How many calls are under way."""
     silent_since: float = 0
 
     def begin(self, now: float) -> None:
@@ -31,5 +31,5 @@ class Delay:
         return float(self.seconds * 0.5 ** (max(now - self.timed_at, 0) / HALF_LIFE_SECONDS))
 
     def expected(self, now: float) -> float:
-        """A peer that has stopped ends no call, so its silence counts too."""
+        """How long a new call would take. A peer that has stopped ends no call, so its present silence counts too."""
         return max(self.remembered(now), now - self.silent_since if self.calls else 0)

@@ -19,7 +19,7 @@ from hedgerow.cluster.calls.traffic import BYTES, MESSAGES, SENDS, counts
 from hedgerow.storage.objects import Bytes
 
 Body: TypeAlias = Bytes | list[Bytes]
-"""A list arrives joined, and spares the sender that copy."""
+"""A body may be given as a list of parts, which spares the sender a copy. It arrives joined."""
 
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
@@ -51,7 +51,8 @@ class Kind(IntEnum):
 
 
 def greeting(secret: str) -> bytes:
-    """Nodes of another release fail it, as strangers do. Their supervisors say why."""
+    """What a caller must send first. A node of another protocol is refused as a stranger is, and its supervisor says
+    why."""
     return f"{NODE_PROTOCOL} {secret}".encode()
 
 
@@ -60,7 +61,7 @@ def size_of(body: Body) -> int:
 
 
 def _with_small_joined(pieces: list[Bytes]) -> list[Bytes]:
-    """TLS makes a record for each piece."""
+    """Join each run of small pieces, since TLS makes a record for each piece."""
     runs = groupby(pieces, lambda piece: len(piece) <= _RECORD_BYTES)
     return [piece for is_small, run in runs for piece in ([b"".join(run)] if is_small else run)]
 

@@ -6,16 +6,18 @@ from collections.abc import Callable
 from time import monotonic
 
 _CLIENTS_SHARE = 0.8
-"""Of the descriptors. The rest are for files and other nodes."""
+"""The share of the process's descriptors that clients may use. The rest are for files and other nodes."""
 _LEAST_SECONDS = 1.0
 """A connection that has waited less is in use, or has only just come."""
 
 waiting: OrderedDict[Callable[[], None], float] = OrderedDict()
-"""What closes each, and since when it has waited. Like the descriptors, it belongs to the whole process."""
+"""For each idle connection, what closes it and since when it has waited. Like the descriptors, this belongs to the
+whole process."""
 
 
 def is_scarce(descriptor: int) -> bool:
-    """A new descriptor has the lowest number that is free, so all below it are in use."""
+    """Whether descriptors are running out, judged by a new one. That has the lowest free number, so all below it are in
+    use."""
     return descriptor > _CLIENTS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 

@@ -25,13 +25,15 @@ from hedgerow.storage.objects import Absent
 
 TICK_SECONDS = QUIET_SECONDS / 4
 REDIAL_SHARE, REDIAL_SECONDS = 0.01, 2
-"""The time between two dials: this share of the peer's absence for each machine that is away, and at most."""
+"""A suspect is dialled again after this share of its absence for each machine that is away, or at most these
+seconds."""
 REBUFF_SECONDS, IDLE_REBUFF_SECONDS = 2, 16
-"""A peer that keeps hanging up on our greeting is left alone for ever longer: up to the first if it is called, and
-else the second. It may have replaced the machine that we call, at the same address, and a try costs it a handshake."""
+"""A peer that keeps hanging up on our greeting is left alone for ever longer: up to the first time while calls want it,
+and otherwise up to the second. It may be another machine at the same address, and each try costs it a handshake."""
 HOME_WATCH_SECONDS = 5
-"""A home is pinged for this long after calls this close. Otherwise one that a failure has already delayed would
-wait again, to learn that the home failed too. A process uses few homes, and many nodes in their other roles."""
+"""After two calls within this time, a home is pinged for as long again, even with no call waiting. Otherwise a call
+that one failure has already delayed would wait again, to learn that the home failed too. Other roles are not watched
+so, since a process calls few homes and many of the others."""
 HOME_RECOVERY_SECONDS = 3
 """A home answers pings before its own connections have recovered. So after it was suspect, other homes come
 first for as long again, up to this."""
@@ -54,7 +56,8 @@ class _Watchdog:
 
     def __init__(self) -> None:
         self.watched: dict[Link, tuple[float, float, float]] = {}
-        """For each, the time of its last tick, its seconds of silence, and those since it was last given up."""
+        """For each link: the time of its last tick, its seconds of silence, and the seconds since its calls last
+        failed."""
         self.machines_away = 0
         self._timer: asyncio.TimerHandle | None = None
 
@@ -64,7 +67,8 @@ class _Watchdog:
             self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick)
 
     def rest(self, link: "Link") -> None:
-        """Waking an idle process for a tick costs as much as the call did."""
+        """Stop watching a link, and stop the timer with the last one. Waking an idle process for a tick costs as much
+        as the call did."""
         self.watched.pop(link, None)
         if self._timer and not self.watched:
             self._timer.cancel()
@@ -164,6 +168,7 @@ class Link:
             await asyncio.wait([connecting])
 
     def hear(self) -> None:
+        """Note that the peer has sent something, which clears any suspicion."""
         self._heard = now = monotonic()
         if self.suspect:
             self._rest_seconds = 0
@@ -262,6 +267,7 @@ class Link:
         return bool(self._calls or self.suspect or monotonic() < self._watch_until)
 
     def tick(self, before: float, silence: float, unanswered: float) -> None:
+        """Count the peer's silence since the tick `before`, and ping it, give it up or dial it as that requires."""
         now = monotonic()
         for number, (_, reply, _, _) in self._calls.items():
             if reply.cancelled():

@@ -23,9 +23,9 @@ HANDSHAKES_A_TURN = 6
 _HANDSHAKES_A_SECOND = 100
 """A process whose turns are long takes more in each, to keep up this rate."""
 CROWDED_HANDSHAKES_A_SECOND = 40
-"""A process that has more work than it can do gains nothing by more callers."""
+"""The rate while the process has more work than it can do, and so gains nothing by more callers."""
 _SCARCE_UNOPENED = 64
-"""No more wait for handshakes while descriptors are scarce."""
+"""While descriptors are scarce, at most so many connections wait for their handshakes."""
 _LONGEST_TURN_SECONDS = 0.5
 _SWEEP_SECONDS = 1.0
 _HELLO_SECONDS = 10
@@ -76,7 +76,7 @@ class Acceptor:
             self._unopened.pop().close()
 
     def take(self, connection: socket.socket) -> None:
-        """One that was accepted on this port, by any process."""
+        """Serve a connection that was accepted on this port, by this process or another."""
         if idle.is_scarce(connection.fileno()):
             idle.close_idlest(2)
             if len(self._unopened) > _SCARCE_UNOPENED:
@@ -129,7 +129,7 @@ class Acceptor:
 
 
 def _keep_if_awaited(connection: socket.socket) -> bool:
-    """Closes a connection whose caller has left."""
+    """Whether the connection's caller is still there. If not, this closes it."""
     if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED:
         return True
     connection.close()

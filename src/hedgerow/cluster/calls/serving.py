@@ -51,7 +51,8 @@ HELD_BYTES = 512 << 20
 _HELLO_BYTES = 512
 _HELLO_SECONDS = 30
 JOURNAL_DIALS_A_TURN = 6
-"""A handshake takes up to 3 ms, and every process dials a journal that has come back. Its turns must stay short."""
+"""How many connections a journal accepts in one turn of its loop. Every process dials a journal that has come back, and
+a handshake takes up to 3 ms, which would delay its heartbeats."""
 
 logger = logging.getLogger(__name__)
 

@@ -14,7 +14,7 @@ _MOST_UNSUMMED = 256
 
 
 class Traffic(NamedTuple):
-    """Counted since the process started. It leaves out clients, and what TLS and TCP add."""
+    """What a process has sent to other nodes since it started, without what TLS and TCP add."""
 
     sends: int = 0
     """Writes to a connection. One may carry many messages, or a part of a large one."""
@@ -29,13 +29,13 @@ SENDS, MESSAGES, CALLS, BYTES = range(len(Traffic._fields))
 
 _table = OwnTable(_NAME, 8 * len(Traffic._fields))
 counts = _table.view.cast("Q")
-"""In a file, so that a supervisor can read them from a process that is too busy to ask."""
+"""The counts lie in a file, so that a supervisor can read them from a process that is too busy to answer."""
 count_apart = _table.renew
 """A forked process calls this, or it would add to its parent's counts."""
 
 
 def traffic_of(pid: int) -> Traffic:
-    """All zeros for a process that counts nothing, or has ended."""
+    """A process's counts. They are all zero if it counts nothing, or has ended."""
     with suppress(OSError):
         for file in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(FileNotFoundError):
@@ -51,7 +51,7 @@ class Waits:
         self.began = monotonic()
         self._ended: dict[tuple[str, str], tuple[int, float, float, str]] = {}
         self._latest: list[tuple[str, str, str, float]] = []
-        """Not summed yet, since few requests are ever logged."""
+        """The calls that are not summed yet. Few requests are ever logged, so that is put off."""
 
     def add(self, role: str, method: str, node: str, seconds: float) -> None:
         self._latest.append((role, method, node, seconds))

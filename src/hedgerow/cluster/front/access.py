@@ -1,4 +1,4 @@
-"""Whose a client's token is. Each front keeps the list of tokens, and reads it again when it is old."""
+"""Finds the caller that a token stands for. Each front keeps the list of tokens, and reads it again when it is old."""
 
 import asyncio
 import hmac
@@ -38,7 +38,10 @@ class Tokens:
         self._reading: asyncio.Task[None] | None = None
 
     async def caller(self, token: str, calls_the_refs: bool = False) -> Caller:
-        """Raises `Unavailable`, rather than trust an old list, if the refs cannot be reached."""
+        """The token's caller. If the refs cannot be reached, this raises `Unavailable` rather than trust an old list.
+
+        A request that `calls_the_refs` finds out there whether this machine was suspended, so it needs no check here.
+        """
         digest, now = _digest_of(token), monotonic()
         if hmac.compare_digest(digest, self._admin):
             return _ADMIN

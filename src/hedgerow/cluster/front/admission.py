@@ -29,7 +29,8 @@ SIZES: dict[RequestClass, tuple[int, int]] = {
 GUEST_BYTES: dict[RequestClass, int] = {"upload": 768 * _MIB}
 """Few large writes fit the spare room. So a token that holds nothing may bring one as a *guest*, at its full cost."""
 _LARGE_GUEST_BYTES = COPIES * DATA_BYTES
-"""For those that could never fit that. They come in only while the machine has twice the memory that all may need."""
+"""The room for guests that cost more than all of `GUEST_BYTES`. They come in only while the machine has twice the
+memory that all admitted requests may need."""
 
 
 class Gate:
@@ -47,7 +48,8 @@ class Gate:
             "guest": guest_bytes,
             "large guest": _LARGE_GUEST_BYTES,
         }
-        """Those in the rooms beyond the capacity delay nobody who waits for the usual one."""
+        """The bytes that are free in each room. Requests in the other rooms delay nobody who waits for the usual
+        one."""
         self._costs_bytes = 0
         self._held: dict[str, int] = {}
         self._waiting: dict[str, deque[tuple[Place, asyncio.Future[None]]]] = {}
@@ -66,7 +68,7 @@ class Gate:
         return True
 
     async def admit(self, place: "Place", is_back: bool = False) -> None:
-        """One that has had its turn, and is back, comes first among its token's."""
+        """Wait for room. A request that was admitted before, and `is_back`, goes first among its token's."""
         turn = asyncio.get_running_loop().create_future()
         queue = self._waiting.setdefault(place.token, deque())
         (queue.appendleft if is_back else queue.append)((place, turn))
@@ -74,14 +76,14 @@ class Gate:
         await turn
 
     def _give(self, place: "Place", room: _Room, size_bytes: int) -> None:
-        """To a place that holds nothing."""
+        """Give room to a place that holds none."""
         place.room, place.held, token = room, size_bytes, place.token
         self._costs_bytes += place.cost_bytes
         self._left[room] -= size_bytes
         self._held[token] = self._held.get(token, 0) + size_bytes
 
     def take_back(self, place: "Place") -> None:
-        """All that it holds. This lets nobody in."""
+        """Take back all that a place holds, without admitting anybody."""
         if held := place.held:
             place.held = 0
             self._costs_bytes -= place.cost_bytes
@@ -106,7 +108,7 @@ class Gate:
                     pass
 
     def _fits(self, place: "Place", room: _Room) -> bool:
-        """A token gets no more of the spare room than it leaves to others."""
+        """Whether a request fits this room. A token gets no more of the spare room than it leaves to others."""
         held, left, cost = self._held.get(place.token, 0), self._left[room], place.cost_bytes
         if room not in AT_FULL_COST:
             return place.weight <= left - held * (room == "spare")
@@ -117,7 +119,8 @@ class Gate:
         )
 
     def _admit_first(self, token: str, room: _Room) -> bool:
-        """Whether its first has left the queue."""
+        """Admit a token's first request if it fits this room, or drop it if it was cancelled. Returns whether it left
+        the queue."""
         place, turn = (queue := self._waiting[token])[0]
         if not turn.cancelled():
             if not self._fits(place, room):
@@ -143,7 +146,7 @@ class Place:
         self.room: _Room = "usual"
 
     def keep(self, size_bytes: int) -> None:
-        """Hold just this much from now on, which is already in use, and so is not waited for."""
+        """Hold just this much from now on. The memory is already in use, so this does not wait for room."""
         self.gate.resize(self, size_bytes)
 
     def leave(self) -> None:

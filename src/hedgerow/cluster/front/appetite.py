@@ -11,7 +11,7 @@ from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.slow_log import Visit
 
 SIZE = 64, 768 << 20
-"""The seats and bytes of each second gate."""
+"""How many requests each second gate admits at once, and the memory that they may take."""
 _FREE_BYTES = 512 << 10
 _STREAMED_BYTES = 64 << 20
 """About what an operation holds at once of all that it compares, unless one read is larger."""
@@ -28,7 +28,8 @@ CLASSES = frozenset(_GATES)
 
 
 class Appetite:
-    """One request's, of one of the `CLASSES`. It is its `room.keeper` until it `end`s. Most never use it."""
+    """Admits what one request reads. It is the request's `room.keeper` until `end`. Most requests read too little to
+    wait."""
 
     _read_bytes = _held_bytes = 0
     _place: Place | None = None
@@ -43,7 +44,8 @@ class Appetite:
 
     @property
     def _moves(self) -> bool:
-        """Whether it gives up its first place, and has the second until its answer is sent."""
+        """Whether the request gives up its place at the first gate, and keeps that at the second until its answer is
+        sent."""
         return self._class == "lookup"
 
     def end(self) -> None:

@@ -61,7 +61,8 @@ class Clock:
         )
 
     def _earliest(self) -> datetime | None:
-        """None at the start, and after this process or its monotonic clock has leapt."""
+        """The cluster's time, or the earliest that it may be. None at the start, and after this process was paused or
+        its monotonic clock has leapt."""
         if self._offset is None or abs((ticks := time.monotonic()) - self._polled_at) > _TRUSTED_SECONDS:
             return None
         own, agreed = time.time(), ticks + self._offset
@@ -119,7 +120,8 @@ class Clock:
 
 
 async def _offset_of(voter: Callable[[], Awaitable[float]]) -> float | None:
-    """It raises no failure, since the poll may have ended without it."""
+    """A voter's time less the monotonic clock, or None. It never raises, since the poll may have ended and nobody would
+    see the error."""
     asked = time.monotonic()
     with suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(TOLERANCE_SECONDS):

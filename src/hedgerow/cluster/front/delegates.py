@@ -16,7 +16,7 @@ from hedgerow.util.threads import Pool
 T = TypeVar("T")
 
 _MOST_AT_ONCE = 32
-"""More would outrun the process that takes their answers."""
+"""The most requests that are delegated at once. More would outrun the process that takes their answers."""
 _AVOIDED_SECONDS = 3 * AVOIDED_SECONDS
 """Fronts are not pinged, so each try at one that is down costs a whole timeout."""
 

@@ -1,6 +1,7 @@
-"""Sends an operation on to a front of the leader's node, as its client would. A leader that is slow resigns.
+"""Sends an operation for which this front is too slow to a front of the leader's node, as its client would.
 
-It also asks other fronts for help with a large subset.
+That node is known to be quick, since a slow leader resigns. This module also asks other fronts for help with a large
+subset.
 """
 
 import asyncio
@@ -31,13 +32,16 @@ HANDED_OVER = "handed-over"
 """The query of a request that was sent on. Its sender holds a place at a gate, and fronts may disagree on the leader.
 So it has gates of its own and is never sent on again, and no fronts can wait for each other in a circle."""
 ON_TRIAL = re.compile(r"on-trial=([0-9]{1,9})")
-"""The same, for another node if the leader's fails. It gives up where it would need a reservation of more seconds."""
+"""The query of a request that was sent to another node because the leader's failed. That node gives up if it would need
+a reservation of more than these seconds."""
 _TRIALS = 2
-"""Of nodes that answer."""
+"""How many other nodes are tried, besides those that cannot be reached."""
 _TRIAL_SHARE = 1 / 4
-"""Of the reservation that the sender would need. So it does the work only if it is not far slower than the others."""
+"""A node on trial gets this share of the reservation that the sender would need. So the sender keeps the work unless it
+is far slower than the others."""
 _AT_ONCE = 4
-"""In an overload every front is slow, and the leader's node must not get all their work."""
+"""How many operations a front sends on at once. In an overload every front is slow, and the leader's node must not get
+all their work."""
 _HELPERS_A_NODE, _MOST_HELPERS = 3, 24
 
 

@@ -50,14 +50,15 @@ _scratch = memoryview(bytearray(2 * _HEAD_BYTES))
 
 
 class Head:
-    """One that is malformed has no path. Requests share their heads, so none may be changed."""
+    """A request's line and headers. A malformed head has no path. Requests with the same text share one, so it must not
+    be changed."""
 
     def __init__(self, text: bytes) -> None:
         self.path = self.query = self.authorization = ""
         self.size: int | None = None
         self.map = b""
         self.release = "0.8.0"
-        """The client's. Only that one does not say."""
+        """The client's release. Of those that are served, only 0.8.0 does not name itself."""
         self.is_bodiless = self.keeps_alive = self.is_chunked = False
         self._parser = httptools.HttpRequestParser(self)
         try:
@@ -93,7 +94,7 @@ class Head:
 
 
 _parsed = lru_cache(256)(Head)
-"""A client's small requests of one kind have one head, or a few."""
+"""Heads are cached, since a client's small requests of one kind have the same head, or a few."""
 
 
 class Exchange(asyncio.BufferedProtocol):
@@ -105,9 +106,9 @@ class Exchange(asyncio.BufferedProtocol):
 
     def __init__(self, answer: Callable[["Exchange"], Awaitable[None]]) -> None:
         self.received_bytes = 0
-        """Of the current request's body."""
+        """How much of the current request's body has been read."""
         self.moved_bytes = 0
-        """Of all the large bodies so far, in either direction."""
+        """The bytes of all large bodies on this connection so far, in either direction."""
         self.keeps_alive = False
         """Whether the connection outlives the current answer. `answer` may clear it."""
         self.stops_if_lost = False
@@ -177,7 +178,7 @@ class Exchange(asyncio.BufferedProtocol):
         self._transport.abort()
 
     def show_life(self, is_crowded: bool = False) -> None:
-        """The sign is 102 if more of the request has come since the last, which tells a client that it moves."""
+        """Send a sign of life: status 102 if more of the request has come since the last sign, and otherwise 100."""
         if self.is_open and not self._is_full:
             has_moved, self._shown_bytes = self.moved_bytes > self._shown_bytes, self.moved_bytes
             status = HTTPStatus.PROCESSING if has_moved else HTTPStatus.CONTINUE
@@ -241,7 +242,11 @@ class Exchange(asyncio.BufferedProtocol):
             pieces.clear()
 
     def _hand_over(self, pieces: deque[Bytes]) -> None:
-        """Without TLS the transport keeps what it cannot send, and a view would keep the whole answer in memory."""
+        """Give the transport the next piece.
+
+        Without TLS the transport keeps what it cannot send, and a view would keep the whole answer in memory. So this
+        writes to the socket itself, and hands over only a small copy.
+        """
         piece, transport = pieces.popleft(), self._transport
         if isinstance(piece, memoryview) and not transport.get_extra_info("ssl_object"):
             sent = 0
@@ -260,12 +265,14 @@ class Exchange(asyncio.BufferedProtocol):
         self._cork(False)
 
     def _cork(self, is_on: bool) -> None:
-        """TLS writes 16 KiB at a time, and each would be a packet that wakes the client."""
+        """Hold back partial packets, or send them. TLS writes 16 KiB at a time, and each write would be a packet that
+        wakes the client."""
         with suppress(OSError):
             self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
     def _queued(self) -> bytes:
-        """What the kernel has yet to send. It wakes a writer only once megabytes have gone."""
+        """How much the kernel has yet to send. That shows a slow client's progress, since a writer is woken only once
+        megabytes have gone."""
         return fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -353,7 +360,8 @@ class Exchange(asyncio.BufferedProtocol):
         return bool((news := self._expect(timeout_seconds, monotonic())) and await news)
 
     def _expect(self, timeout_seconds: float, now: float) -> asyncio.Future[bool] | None:
-        """Whether anything happens in time. One timer serves many waits, since a timer costs as much as a read."""
+        """A future for whether the connection has news in time, or None if it is closed. One timer serves many waits,
+        since a timer costs as much as a read."""
         if not self.is_open:
             return None
         self._timeout_seconds, self._deadline = timeout_seconds, now + timeout_seconds

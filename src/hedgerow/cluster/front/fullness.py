@@ -12,7 +12,7 @@ from typing import NamedTuple
 import psutil
 
 _AMPLE_IDLE_SHARE = 0.15
-"""Of the machine's time."""
+"""A machine that is idle for this share of its time has a core for a second front."""
 
 
 class Clocks(NamedTuple):

@@ -37,7 +37,7 @@ _PEAK_SECONDS = 10.0
 _LEAST_WRITES = 4.0
 """With fewer a second on the node, the handshakes would cost more than they save."""
 _SHED_SHARE = 1 / 6
-"""Of the connections that an overloaded front serves in one tick."""
+"""In one tick, an overloaded front ends this share of the connections that it serves."""
 
 
 class Connection(Protocol):
@@ -50,7 +50,7 @@ class Connection(Protocol):
 class Gathering:
     def __init__(self, loads: Loads) -> None:
         self.inbox = b""
-        """The name of this front's, if it has one."""
+        """The name of this front's `Inbox`, if it has one."""
         self._loads = loads
         self._load = Load(monotonic(), 0.0, 0.0, 0.0)
         self._cpu_seconds = process_time()
@@ -75,7 +75,7 @@ class Gathering:
         return True
 
     def better_inbox(self, now: float) -> bytes | None:
-        """That of a front which would keep a new writer, if this one would not."""
+        """The inbox of a front that would keep a new writer, if this front would not."""
         if not (self._is_spare or self._is_overloaded):
             return None
         taking = [load for load in self._loads.all() if load.inbox and now - load.at < _STALE_SECONDS]

@@ -15,7 +15,7 @@ from hedgerow.api.hosts import WRITERS_PROTOCOL
 
 _HELLO_BYTES = 4096
 _OFFER = bytes([len(WRITERS_PROTOCOL)]) + WRITERS_PROTOCOL.encode()
-"""As ALPN spells it."""
+"""How a writer's first TLS message offers its protocol, in ALPN's encoding."""
 
 
 class Inbox:
@@ -34,7 +34,8 @@ class Inbox:
         self._socket.close()
 
     def pass_writer(self, connection: socket.socket, to: bytes) -> bool:
-        """Whether it has gone to the inbox of that name. It stays if that is closed or full, or it is no writer's."""
+        """Pass a connection to the inbox named `to`, and return whether it went. It stays here if it is no writer's, or
+        if that inbox is closed or full."""
         with suppress(OSError):
             if _OFFER in connection.recv(_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT):
                 rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array("i", [connection.fileno()])

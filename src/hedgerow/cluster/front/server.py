@@ -69,6 +69,7 @@ from hedgerow.util.tasks import offload, spawn
 _SMALL_BYTES = 16 << 10
 """A body up to this is read before its request is admitted."""
 _QUICK: set[RequestClass] = {"ref", "write", "lookup"}
+"""Long work, such as a scan, gives way to requests of these classes."""
 _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 """Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
 _OWN_TROUBLE = OSError, MemoryError, ImportError
@@ -76,6 +77,8 @@ _OWN_TROUBLE = OSError, MemoryError, ImportError
 _NOT_PACED = nullcontext()
 _MAP_SECONDS = 0.5
 _CROWD = 256
+"""A front with more requests in progress is crowded. It gives fewer signs of life, and accepts connections more
+slowly."""
 _STATUS_PATH = wire.PATH + messages.Status.__name__
 _PLAIN_PATHS = "/alive", "/health", "/ready", "/metrics"
 
@@ -146,7 +149,8 @@ class Front:
         self._tokens_awake = Tokens(
             self._secrets.admin_token, partial(JournalRefs, cluster, peers), Clock.of(peers).now_against
         )
-        """It is unused, and so remembers nothing, until this machine has slept."""
+        """A second cache of tokens, first used after this machine was suspended, when the main one may hold tokens that
+        have ended."""
 
     async def listen(self) -> None:
         tls = (
@@ -197,7 +201,7 @@ class Front:
             self._past = Past(engine, lost)
         try:
             return len(lost - await self._past.names())
-        except Lost:  # What it remembers may have been collected.
+        except Lost:  # The history that `_past` remembers may have been collected.
             self._past = None
             raise
 
@@ -270,13 +274,13 @@ class Front:
 
     def _begin_to_show_life(self, http: Exchange) -> None:
         if self._is_crowded() and not self._is_cut_off:
-            http.show_life(is_crowded=True)  # The next may be too late to keep the client.
+            http.show_life(is_crowded=True)  # The loop's next sign may come too late to keep the client.
         if not self._is_showing_life:
             self._is_showing_life = True
             spawn(self._show_life())
 
     async def _refuse(self, http: Exchange, visit: Visit, error: Exception) -> str:
-        """Returns the outcome."""
+        """Answer with an error, and return its name for the log."""
         if not isinstance(error, HedgerowError):
             logger.exception("%s failed", http.head.path)
             kind = Unavailable if isinstance(error, _OWN_TROUBLE) else HedgerowError
@@ -288,7 +292,11 @@ class Front:
         return refusal.error
 
     async def _refuse_if_admitted_asleep(self, http: Exchange, visit: Visit) -> None:
-        """If the token ended while this machine was suspended, its client need not doubt that nothing was written."""
+        """Raise `Unauthorized` if the request's token ended while this machine was suspended, and nothing was written
+        for it.
+
+        The client then gets a final refusal, where `Unavailable` would leave it in doubt.
+        """
         if not (self._refs and (vigil := self._refs.vigil) and vigil.has_slept):
             return
         try:
@@ -323,7 +331,8 @@ class Front:
         await http.send(status, [text.encode()], "text/plain; charset=utf-8")
 
     async def _lack(self) -> str | None:
-        """Anyone may ask, and the answer takes calls to every role. So callers share a survey that is under way."""
+        """What keeps this node from being ready, if anything. `/ready` needs no token, and its answer takes calls to
+        every role, so callers share a survey that is under way."""
         assert self._refs
         if not self._surveying or self._surveying.done():
             self._surveying = spawn(self._survey.lack(self._me, self._refs))
@@ -332,6 +341,7 @@ class Front:
     async def _serve(
         self, http: Exchange, visit: Visit, kind: type[Request[Any]] | None, is_operation: bool
     ) -> list[Bytes]:
+        """Authenticate, read, admit and run one request. Returns the parts of its answer."""
         head = http.head
         if not kind and not head.path.startswith(wire.PATH) and re.match(r"/v\d+/", head.path):
             raise InvalidInput(
@@ -365,7 +375,7 @@ class Front:
         if request.since:
             await self._require_version(request)
         rows = 0 if data is None else len(data)
-        if is_operation and data:  # It may stand for far more than its size, as a dictionary does.
+        if is_operation and data:  # Data can expand far beyond its size, as a dictionary does.
             size = max(size, await weigh(data))
         request_class, cost_bytes = request.own_cost.of(size, rows)
         http.stops_if_lost = kind is messages.TryMerge or (not is_operation and request_class in _STOPPED)
@@ -448,7 +458,10 @@ def _is_handed_over(query: str) -> bool:
 
 
 def _place_at(gate: Gate, visit: Visit, cost_bytes: int) -> Place:
-    """It holds nothing if it must wait. A request that was admitted to be read may then prove to need more."""
+    """A request's place at a gate, which holds nothing yet if the request must wait.
+
+    A request that was admitted to read its body keeps that place, unless it has proved to need over twice as much.
+    """
     weight = gate.weight(cost_bytes)
     if (former := visit.place) and former.gate is gate:
         needed = cost_bytes if former.room in AT_FULL_COST else weight
@@ -470,7 +483,11 @@ async def _wait_at_gate(visit: Visit, place: Place, request_class: RequestClass)
 
 
 def _must_leave_a_mark(request: Request[Any]) -> bool:
-    """These leave no object, so refs that lacked them would look right. Branches come and go too often for that."""
+    """Whether to record among the objects that the refs have come this far.
+
+    Pins and protections store no object, so refs from before them would not be found out as old. Nor do branches, but
+    they come and go too often to mark.
+    """
     return isinstance(request, messages.Protect) or (
         isinstance(request, messages.CreateRef) and request.kind == "pin"
     )

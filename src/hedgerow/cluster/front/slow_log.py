@@ -14,7 +14,7 @@ SLOW_SECONDS = 1.0
 STUCK_SECONDS = 20.0
 """A request that has run for this long is logged at once, since it may never end."""
 QUIET_SECONDS = 10.0
-"""Between lines about one kind of request."""
+"""The least time between two lines about one kind of request."""
 _LEAST_SECONDS = 0.005
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ class Visit:
     def __init__(self, name: str, node: str) -> None:
         self.name, self.node, self.token = name, node, "nobody"
         self.release = ""
-        """That of its client, once the token is known. It stays empty if another front handed the request over."""
+        """The client's release, once the token is known. It stays empty if another front handed the request over."""
         self.began, self.task, self.waits = monotonic(), asyncio.current_task(), Waits()
         self.place: Place | None = None
         waits.set(self.waits)

@@ -22,12 +22,13 @@ Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
 _MARGIN_SECONDS = 0.01
-"""A later holder must be this much quicker. One that is asked about every segment need not read the log."""
+"""A later holder is chosen only if it is this much quicker. A holder that is asked about every segment need not read
+the log, so it pays to keep to one."""
 _SLOW_SECONDS, _SLOW_BEATS = 0.05, 2.5
 """An answer is slow if it takes more than their sum."""
 _SHUNNED_SECONDS = 8
-"""In a busy cluster the later holders hear in bulk, and would have to catch up. So a front leaves a holder only for
-this long after a failure, a long stall, or slow answers that outlasted a short one."""
+"""How long a busy front leaves a first holder, after a failure, a long stall, or slow answers that outlasted a short
+one. It leaves for nothing less, since the later holders hear of claims in bulk and would have to catch up."""
 _RECENT_SECONDS = 1
 _FAILURE_SECONDS = 1
 
@@ -59,7 +60,10 @@ class _Together:
 
 
 class Holders:
-    """Every write waits for one holder of every part, so a slow machine would set the pace of the whole cluster."""
+    """Chooses among a part's holders by how quickly each has lately answered.
+
+    Every write waits for one holder of every part, so a slow machine would otherwise set the pace of the whole cluster.
+    """
 
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
@@ -73,7 +77,7 @@ class Holders:
         """The seconds that each holder's last answer took."""
 
     def in_order(self, part: Part, beat_seconds: float = 0) -> Sequence[Node]:
-        """The one that has lately been quickest comes first."""
+        """A part's holders, with the one that has lately been quickest first."""
         now = self._now()
         if self._expected(part.holders[0], now, beat_seconds) <= _MARGIN_SECONDS:
             return part.holders
@@ -86,7 +90,11 @@ class Holders:
     async def ask(
         self, method: Frequent[Request, Answer], asks: Sequence[Ask[Request]], beat_seconds: float = 0
     ) -> list[Answer]:
-        """While all goes well, it needs no task and one timer. A holder may wait a beat for other fronts' claims."""
+        """Ask each part's best holder, and race the others if it fails or is slow.
+
+        While all goes well, this needs no task and only one timer. A holder may wait `beat_seconds` for other fronts'
+        claims.
+        """
         if not asks:
             return []
         began, orders = self._now(), [self.in_order(each.part, beat_seconds) for each in asks]
@@ -135,7 +143,7 @@ class Holders:
         seconds_left: float,
     ) -> Answer:
         async def answer_of(node: Node, started: asyncio.Future[bytes] | None = None) -> Answer:
-            """Claims cost a shard more than the question, so only one that lacks them is sent them."""
+            """A node's answer. Claims cost a shard more than the question, so they are sent only if it lacks them."""
             with suppress(Absent):
                 return method.answer(await (started or self._start(method, node, ask)))
             return await method.call(self._peers, node, ask.in_full())

@@ -51,7 +51,8 @@ _SEARCH_SECONDS = 5 * ELECTION_SECONDS
 """A call waits this long for a leader to be elected."""
 _RETRY_SECONDS = 0.05
 _WATCH_SECONDS = 0.05
-"""A process that was idle during an election learns of it only through a call that waits."""
+"""How often waiting calls check on the leader. It is short, since a process that was idle during an election learns of
+it only through a call that waits."""
 _TENURE_SECONDS = ELECTION_SECONDS / 2
 """A leader that has committed has no successor for this long, unless it says so or its connections end."""
 _NEWS_WEIGHT = 0.1
@@ -96,7 +97,7 @@ class JournalRefs:
         """Whether calls wait for the leader's beat here. That saves messages where many requests are under way."""
         self._gets = self.lists(GET.name, self._get_all)
         self._quick_gets = self.lists(GET.name, self._get_all, self.early_rounds)
-        """They go apart, since `REIGN` may make only its own caller's read stale."""
+        """Reads with `REIGN` travel apart from the others, since that key allows a stale answer to its whole list."""
         self._commits = self.lists(COMMIT.name, self._commit_all)
         peers.on_suspicion.append(self._suspect)
         peers.live.on_change.append(self._doubt_if_outdated)
@@ -136,7 +137,8 @@ class JournalRefs:
         return await self._commits.add(Raw(encoded := _encode((guards, changes))), len(encoded))
 
     async def _commit_all(self, transactions: list[Raw]) -> list[int | None]:
-        """They are sent once only: a second try would report a failed guard if the first had been applied."""
+        """Send a list of transactions, once only: a second try would report a failed guard if the first had been
+        applied."""
         return await self.decide(COMMIT, (HURRY if self.hurries() else self._age_seconds, transactions), 1)
 
     def lists(
@@ -173,7 +175,7 @@ class JournalRefs:
     async def call(
         self, method: LeaderMethod[Request, Answer], request: Request, attempts: int = _ATTEMPTS
     ) -> Answer:
-        """An attempt that fails may have run."""
+        """Call the leader, and find the next one if it has changed. An attempt that fails may have run."""
         body = _encode(request)
         self._begin_call()
         try:
@@ -196,7 +198,7 @@ class JournalRefs:
     async def call_a_follower(
         self, method: LeaderMethod[Request, Answer], request: Request, is_newest: bool = False
     ) -> Answer:
-        """For facts that never change. The leader is asked if the follower is slow or behind.
+        """Ask a follower for facts that never change. The leader is asked if the follower is slow or behind.
 
         Followers hear of a commit a batch later, so in a small cluster the leader is asked first for the newest.
         """
@@ -215,10 +217,11 @@ class JournalRefs:
         return await first_answer([ask, partial(self.call, method, request)], JOURNAL_HEDGE_SECONDS)
 
     async def call_beside_leader(self, method: Method[Request, Answer], request: Request) -> Answer:
-        """Call the home on the leader's node. If that fails, all callers try the other members' in the same order.
+        """Call the home on the leader's node. If that fails, all callers try the other members' homes in the same
+        order.
 
-        One that failed may yet do it, unless it declined. So if a later one answers None, for nothing done, the call
-        stays in doubt.
+        A home that failed may yet do the work, unless it declined. So if a later one answers None, for nothing done,
+        this raises the earlier failure.
         """
         body, failover = _encode(request), Failover(self._peers, "home")
         tried: list[Node] = []
@@ -270,7 +273,7 @@ class JournalRefs:
             self._watch_later()
 
     def _suspect(self, node: Node, role: Role) -> None:
-        """A commit is sent only once, so it must not be wasted on a leader that is known to be gone."""
+        """Forget a leader that has become suspect. A commit is sent only once, so it must not be wasted on that."""
         if role == "journal" and node == self._leader:
             self._doubt(self._leader)
 
@@ -302,10 +305,11 @@ class JournalRefs:
         asyncio.get_running_loop().call_later(_WATCH_SECONDS, self._watch)
 
     def _watch(self) -> None:
-        """A leader that is paused or cut off refuses nothing. So while calls are slow, ask for its successor.
+        """While calls are slow, look for a new leader, since one that is paused or cut off refuses nothing.
 
-        They are slow under load too, when a search by every process at every member would only add to that. So first
-        ask one follower at a time. Those miss their leader for some ticks before they elect another.
+        Calls are slow under load too, when a search by every process at every member would only add to that. So this
+        first asks one follower at a time whether it still hears the leader. Followers miss their leader for some ticks
+        before they elect another.
         """
         self._is_watched = False
         if not self._calls:
@@ -375,7 +379,8 @@ class JournalRefs:
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _lead_of(self, node: Node) -> Lead | None:
-        """None unless it leads this cluster's refs. Those of another origin are that only if most voters follow."""
+        """What this node leads, or None unless that is this cluster's journal. A journal of another origin counts as
+        ours only if most voters follow it."""
         if (
             answer := await self._peers.call(node, "journal", LEADS.name, _encode(self._lead))
         ) == NOT_LEADING:
@@ -388,7 +393,7 @@ class JournalRefs:
         return None if lead.is_stale_beside(map) else lead
 
     async def _unknown_leader_of(self, node: Node) -> Node | None:
-        """The leader may have been added or moved since this process's map."""
+        """The leader that this member names, if our map lacks it. It may have been added or moved since."""
         leader = await LEADER.call(self._peers, node, None)
         if leader and self._peers.is_suspect(leader, "journal"):
             self._missed_at = monotonic()

@@ -27,12 +27,14 @@ class Hindsight:
         self._member, self._replica = member, member.replica
         self._live = live
         self._note = Path(cluster.secrets, "voters-term")
-        """The map's `origin` and `voters_term`. The secrets are seldom put back with the data."""
+        """A file with the map's `origin` and `voters_term`. It lies among the secrets, which are seldom restored with
+        the data."""
         known = _last_map(member)
         has_served = self._replica.chain.tail.term > 0
         self._noted = self._read_note(known.origin if known else "") if has_served else 0
         self._strangers = [it for it in cluster.nodes if it.serial]
-        """Those that this journal lacks. The file gets such an entry only once a map with it is committed."""
+        """The nodes that were added to the cluster file, and that this journal lacks. The file gets such an entry only
+        once a map with it is committed."""
         if has_served:
             self._replica.listening_ticks = _LISTENING_TICKS
         self.tick()
@@ -63,12 +65,13 @@ class Hindsight:
                 await self._live.newer(self._live.map.version)
 
     def _raise_note(self, map: Map) -> None:
-        """Nodes on one machine share it."""
+        """Write the map's term to the note, but never lower it: the nodes on one machine share the note."""
         if map.voters_term > self._read_note(map.origin):
             write_private(self._note, msgspec.json.encode((map.origin, map.voters_term)))
 
     def _read_note(self, origin: str) -> int:
-        """A journal of 0.6.0 has no origin, and is older than any."""
+        """The noted term, if it is of this origin, or else 0. A journal of 0.6.0 has no origin, and is older than any
+        note."""
         try:
             its, term = msgspec.json.decode(self._note.read_bytes(), type=tuple[str, int])
         except (OSError, msgspec.DecodeError):

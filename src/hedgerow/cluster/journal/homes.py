@@ -37,7 +37,8 @@ _PROBE_SECONDS = 1.0
 _FLIGHTS = 3
 """One batch is built while the journal commits two."""
 _LONG_LINE = 32
-"""Of rivals. Each of their turns takes about three beats."""
+"""With more operations waiting for reservations at one branch, the leader is asked to hurry its rounds. Each
+reservation lasts about three of them."""
 _CUT_OFF = "it cannot reach the leader of the refs, or the objects of most zones"
 
 _LAND = Method[tuple[str, Proposal], Commit | None]("home", "land")
@@ -58,10 +59,11 @@ class ClusterCommitter:
         return await self._refs.decide(APPEND, (self._local.incarnation, appends))
 
     async def land(self, proposal: Proposal) -> Commit | None:
-        """A branch with one writer needs no home. Its first merge, or lost swap, gives it one."""
+        """Land in this process if the branch has one writer. From its first merge or lost swap on, its queue is in a
+        home."""
         if not (proposal.ref.shared or proposal.source):
             return await self._local.land(proposal)
-        if not proposal.reserve_seconds:  # Otherwise rivals may be waiting for their turns.
+        if not proposal.reserve_seconds:  # With a reservation it does not wait, since it holds others back.
             await self._refs.early_rounds.wait()
         return await self._refs.call_beside_leader(_LAND, (self._local.incarnation, proposal))
 
@@ -72,9 +74,10 @@ async def log_entries(refs: JournalRefs, first: int, _: int, is_newest: bool = F
 
 
 class QueueHome:
-    """Any node's can land any branch's commits. Two that do so at once only lose swaps to each other.
+    """The queues in one node's home. Any home can land any branch's commits, and two that do so at once only lose swaps
+    to each other.
 
-    One that is cut off from the leader or the objects declines, so that its callers turn to another without waiting.
+    A home that is cut off from the leader or the objects declines, so that its callers turn to another without waiting.
     """
 
     def __init__(self, bucket: Objects | None = None, is_cut_off: Callable[[], bool] = bool) -> None:
@@ -84,7 +87,8 @@ class QueueHome:
         self._probing: asyncio.Task[None] | None = None
         self._is_cut_from_bucket = False
         self._was_in_reach = False
-        """In this turn of the loop, so a round of proposals asks once."""
+        """Whether this turn of the loop has found the other nodes in reach, so that a round of proposals checks only
+        once."""
         self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
@@ -105,7 +109,8 @@ class QueueHome:
         return punctual({_LAND.name: self._land})
 
     def dismiss_if_cut_off(self) -> None:
-        """Callers need not wait while the queues try every way to an object. Their proposals may yet land."""
+        """Fail the waiting callers if this node is cut off, rather than have them wait while the queues try every way
+        to an object. Their proposals may yet land."""
         self._was_in_reach = False
         if self._waiting and self._is_cut_from_nodes():
             waiting, self._waiting = self._waiting, set()

@@ -17,7 +17,7 @@ MOST_BYTES = 128 << 10
 """A list ends with the call that brings it to this, so that it holds no loop for long."""
 
 _Calls: TypeAlias = list[tuple[T, asyncio.Future[U], Waits | None, float]]
-"""Each with the request that waits for it, and since when."""
+"""Each call's item, its answer, the request that waits for it, and since when."""
 
 
 class Lists(Generic[T, U]):

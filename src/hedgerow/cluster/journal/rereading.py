@@ -1,4 +1,5 @@
-"""A read error may pass. Until the member has copied another's journal, its own files may yet prove whole."""
+"""Reads a member's files again after a read error, which may pass. Until the member has copied another's journal, its
+own may yet prove whole."""
 
 import asyncio
 from pathlib import Path
@@ -11,7 +12,7 @@ RETRY_SECONDS = 2.0
 
 
 def load(folder: Path) -> tuple[Files, Saved, bool]:
-    """Also whether some file cannot be read for now."""
+    """The member's files, what they hold, and whether some file cannot be read for now."""
     saved = (files := Files(folder)).load()
     if not files.damage:
         return files, saved, False
@@ -21,7 +22,7 @@ def load(folder: Path) -> tuple[Files, Saved, bool]:
 
 
 async def watch(folder: Path, files: Files) -> None:
-    """Raises once they can be read, so that the process starts again."""
+    """Raise once the damaged files can be read, so that the process starts again."""
     while files.damage:
         if await asyncio.to_thread(_can_read, folder) and files.damage:
             raise Unavailable(f"{folder} can be read again")

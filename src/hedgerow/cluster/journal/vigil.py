@@ -28,9 +28,10 @@ _LEAP_SECONDS = 1.0
 _LATE_SECONDS = 1.5
 _POLL_SECONDS, _LOOK_SECONDS = 10.0, 0.5
 _POLLED_MEMBERS = 9
-"""With more, polls are rarer in proportion. They only keep the readings from drifting."""
+"""With more members, polls are rarer in proportion. Their only job is to keep the readings from drifting."""
 _MARK = b"\xc1"
-"""No MessagePack starts with it. Alone, it answers a call that was put off."""
+"""The first byte of a call that says what the member's clock should read. No MessagePack starts with it. Alone, it is
+the answer to a call that was put off."""
 _HEAD = struct.Struct("<cd")
 _CLOCKS = Method[None, tuple[float, float]]("journal", "clocks")
 
@@ -46,13 +47,13 @@ class _Reading(NamedTuple):
     id: str
     leads: _Leads
     seconds: float
-    """What the call took. The leads may be less by so much."""
+    """How long the call took. The true leads may be less by this much."""
 
 
 class Vigil:
     def __init__(self, peers: Peers, on_waking: Callable[[], object]) -> None:
         self.has_slept = False
-        """From then on it sends nothing, and the process must start again."""
+        """Once this is set, no more calls are sent, and the process must start again."""
         self._peers = peers
         self._on_waking = on_waking
         self._leads: dict[str, _Leads] = {}
@@ -62,7 +63,8 @@ class Vigil:
         self._confirmations = Batcher(self._confirm)
 
     async def send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> bytes:
-        """The call runs only if this machine has not slept. One that was merely slow is sent again."""
+        """Make a call that runs only if this machine has not been suspended. One that was put off only for being slow
+        is sent again."""
         if not self.has_slept and (leads := self._leads.get(node.id)):
             answer = await self._run(call, [_HEAD.pack(_MARK, time.monotonic() + leads.monotonic), body])
             if answer != _MARK:
@@ -89,7 +91,8 @@ class Vigil:
                     break
 
     def _can_meet_a_stranger(self) -> bool:
-        """Once it is needed for a majority, a wrong clock of its would pass for a suspension."""
+        """Whether a member answers whose clocks were never read. It is read soon: once it is needed for a majority, a
+        wrong clock of its own would pass for a suspension of ours."""
         strangers = (it for it in self._peers.live.voters() if it.id not in self._leads)
         return any(not self._peers.is_suspect(it, "journal") for it in strangers)
 
@@ -121,7 +124,7 @@ class Vigil:
             raise Unavailable("all the members must be asked")
 
     async def _check(self) -> None:
-        """A poll that is under way may have been answered before the sleep."""
+        """Wait for a poll that begins after now. One that is under way may have been answered before the suspension."""
         earlier = self._polls
         while self._polls == earlier and not self.has_slept:
             if self._polling and not self._polling.done():
@@ -132,7 +135,11 @@ class Vigil:
         await asyncio.shield(self._polling)
 
     async def _poll(self) -> None:
-        """A few members may have slept too, or have had their clocks set. One that was never read outvotes none."""
+        """Read the members' clocks, and raise unless a majority show no leap.
+
+        A few members may have been suspended too, or have had their clocks set. A member that was never read before
+        cannot outvote one that was.
+        """
         voters = self._peers.live.voters()
         asking = {spawn(self._read(node)): node.id for node in voters}
         known = {node.id for node in voters if node.id in self._leads}
@@ -164,9 +171,10 @@ class Vigil:
         return _Reading(node.id, _Leads(wall - asked, monotonic - asked), time.monotonic() - asked)
 
     def _has_leapt(self, reading: _Reading) -> bool:
-        """A wall clock that is set moves alone. So does the monotonic one, when its machine starts again.
+        """Whether both of a member's clocks have leapt against ours, which shows that ours stood still.
 
-        A member that was never read has only its wall clock to show, which should be like one of the others'.
+        One alone proves nothing: a wall clock can be set, and a monotonic one starts anew with its machine. A member
+        that was never read has only its wall clock to show, which should be like one of the others'.
         """
         before, now = self._leads.get(reading.id), reading.leads
         if not before:
@@ -177,7 +185,7 @@ class Vigil:
         return abs(now.monotonic - reading.seconds - before.monotonic) > _LEAP_SECONDS
 
     def _keep(self, task: asyncio.Task[_Reading | None]) -> None:
-        """A slow reading is kept only for want of any other."""
+        """Remember a reading. A slow one is imprecise, and is kept only if the member has no other."""
         if task.cancelled() or not (it := task.result()):
             return
         if it.seconds < _LATE_SECONDS - _LEAP_SECONDS or it.id not in self._leads:
@@ -192,7 +200,8 @@ def clock_handlers() -> Mapping[str, Handler]:
 
 
 def punctual(prompts: Mapping[str, Prompt]) -> dict[str, Prompt]:
-    """These, for callers with a `Vigil` or without."""
+    """Wrap handlers so that they put off a call whose sender is wrong about this member's clock. Calls that say nothing
+    of it are served as usual."""
 
     def prompt(serve: Prompt, body: bytes, reply: Reply) -> None:
         if not body.startswith(_MARK):

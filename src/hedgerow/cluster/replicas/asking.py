@@ -73,7 +73,8 @@ class Asker:
         return distance
 
     async def run(self, searches: Sequence[Search], on_hang: Callable[[], bool]) -> None:
-        """Until each has its data, or has given up. If only calls that seem hung are left, `on_hang` may end it."""
+        """Run the searches until each has its data, or has given up. If only calls that seem hung are left, `on_hang`
+        is called, and may end the wait."""
         clock, calls, late = asyncio.get_running_loop().time, dict[_Answer, _Call](), set[_Answer]()
         left, changed = set(searches), list(searches)
         try:
@@ -126,7 +127,8 @@ class Asker:
         return {answer: call for id, each in asks.items() for answer, call in self._send(id, each).items()}
 
     def _send(self, id: str, asks: list[tuple[Search, Read]]) -> dict[_Answer, _Call]:
-        """Each call is due after those before it, since they share a link and a disk."""
+        """Send reads to one holder, in as many calls as they need. Each is due after those before it, since they share
+        a link and a disk."""
         calls, due = dict[_Answer, _Call](), asyncio.get_running_loop().time() + HEDGE_SECONDS
         first = size_bytes = 0
         for count, (_, (_, start, stop)) in enumerate(asks, 1):
@@ -147,7 +149,8 @@ class Asker:
         return [None] * len(reads)
 
     def _leave(self, answer: _Answer, call: _Call) -> None:
-        """No link shows that a disk hangs."""
+        """Keep track of a call that nobody waits for any more. While it lasts, it is the only sign that its holder's
+        disk hangs."""
         left, timer = (
             self._left[call.id],
             answer.get_loop().call_later(LONGEST_AVOIDED_SECONDS, answer.cancel),

@@ -19,13 +19,14 @@ MAKE_WAY = Method[None, None]("blobs", "make_way")
 _FRESH_SECONDS = 5
 _WAY_SECONDS = 1.5
 _LONGEST_REST_SECONDS = 20
-"""Of one step, since the index may need an object that only repair can make."""
+"""One step of repair waits at most this long, since the index may need an object that only repair can make."""
 _STARVED_RATIO = 1
 
 
 @contextmanager
 def hurrying(node: Node) -> Iterator[None]:
-    """Around a step of the index's work."""
+    """Wrap a step of the index's work. If it waited for a processor longer than it ran, repair on this machine gives
+    way."""
     before = _times()
     yield
     ran, waited = (now - then for now, then in zip(_times(), before, strict=True))
@@ -41,7 +42,7 @@ def make_way(node: Node) -> None:
 
 
 async def give_way(node: Node, is_urgent: Callable[[], bool] = bool) -> None:
-    """Before a step of the keeper's."""
+    """Call this before each step of repair. It waits while the index needs the machine."""
     for _ in range(_LONGEST_REST_SECONDS):
         if (not _is_hurried(node) or is_urgent()) and not _is_fresh(_note(node, "make-way"), _WAY_SECONDS):
             return

@@ -48,7 +48,7 @@ class Holder:
         return Taken(fence, self._disk.free_share())
 
     async def report(self, names: Sequence[str], *, verifies: bool) -> Reports:
-        """What is damaged or has gone is noted for repair.
+        """What this node has of these objects. What is damaged or has gone is noted for repair.
 
         Questions that come during one look share the next, so a crowd of them costs little more than one.
         """
@@ -110,6 +110,7 @@ class Holder:
         return await asyncio.to_thread(finish)
 
     def _version(self) -> int:
-        """A move is not in force here until the disk is fenced, since a put for an older layout may yet land."""
+        """The version of the map under which this node reports. It is 0 in a move until the disk is fenced, since a put
+        for an older layout may yet land."""
         map = self._live.map
         return map.version if len(map.layouts) == 1 or self._disk.fence() >= map.layout.since else 0

@@ -47,7 +47,8 @@ class Inquiry:
         until_readable: bool = False,
         suspects: Collection[str] = (),
     ) -> dict[str, Finding]:
-        """A fragment may move between two looks, so "absent" and "lost" take two rounds with the same answers.
+        """Each object's state. A fragment may move between two looks, so "absent" and "lost" take two rounds with the
+        same answers.
 
         It waits for the `suspects` only if the others leave something unknown.
         """
@@ -74,7 +75,7 @@ class Inquiry:
         until_readable: bool,
         suspects: Collection[str],
     ) -> tuple[dict[str, Finding], bool]:
-        """Also whether every whole machine had our version of the map."""
+        """Ask every machine once. Returns the findings, and whether every whole machine had our version of the map."""
         placement = self._placement()
 
         def finding(replies: Mapping[str, Reports], at: int) -> Finding:

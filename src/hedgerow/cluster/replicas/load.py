@@ -35,11 +35,11 @@ DOUBLING_BYTES = 512 << 10
 LEAST_DELAY_SECONDS = 0.004
 """Below this, a machine is simply idle."""
 FAILURE_SECONDS = 5.0
-"""What a refusal counts as."""
+"""The delay that a failed put counts as, and that a suspect machine is taken to have."""
 OUTLOOK_SECONDS = 0.1
 """Puts share one view of the machines for this long."""
 NOISE = 0.25
-"""It keeps writers that know the same from all choosing the same."""
+"""Noise in the costs keeps writers that know the same from all choosing the same machines."""
 
 ROOM_KNOWN_SECONDS = 600
 ROOM_WEIGHT = 20
@@ -53,14 +53,15 @@ OWN_COST = -4.0
 
 @dataclass(slots=True)
 class _Machine(Delay):
-    """Its delay is that of a tiny put."""
+    """What is known of one machine. Its delay is scaled to that of a tiny put."""
 
     free_share: float = 1
     usual_seconds: float = 0
-    """Refusals are left out, or they would make puts wait longer for a disk that hangs."""
+    """Its mean delay, without failures, which would make puts wait longer for a disk that hangs."""
 
     def room(self, now: float) -> float:
-        """A machine that has not been tried lately may be empty, or nobody would ever find out."""
+        """Its free share. One that has not been tried lately counts as empty, or nobody would ever find out that it has
+        room."""
         return max(self.free_share, 1e-9) if now - self.timed_at < ROOM_KNOWN_SECONDS else 1
 
 
@@ -82,7 +83,8 @@ class Outlook:
 
 
 class Load:
-    """One event loop reports to it, and any thread may choose."""
+    """Times this process's puts, and finds names whose owners are quick. One event loop reports to it, and any thread
+    may choose."""
 
     def __init__(self, peers: Peers) -> None:
         self._placement = Placement.following(peers.live)
@@ -130,7 +132,7 @@ class Load:
         return lambda start: costs[int.from_bytes(start) >> 4] <= limit
 
     def _ranking(self, outlook: Outlook, count: int) -> _Ranking:
-        """Of the slots, for objects with so many owners."""
+        """The cost of each slot, for objects with so many owners."""
         layout, teams = outlook.placement.layout, list(outlook.placement.zones.values())
         if (has_spares := count < len(teams)) not in outlook.costs:
             # The groups whose machines can take bytes off each other.

@@ -56,7 +56,7 @@ class PutHead(NamedTuple):
     is_cold: bool
     is_again: bool
     lengths: dict[str, int]
-    """By key."""
+    """The length of each copy or fragment, by its key."""
     spare_seconds: float
     """How long the holder may wait for other calls, to share a sync."""
 
@@ -88,7 +88,8 @@ class _Put:
 
 
 class _Read:
-    """It answers as many of the first reads as make a call's worth of bytes, with None for each that it cannot."""
+    """Read ranges. The holder answers as many of the first as make a call's worth of bytes, with None for each that it
+    cannot read."""
 
     name = "read"
     request = msgpack.Decoder(list[Read]).decode
@@ -106,7 +107,7 @@ class _Read:
 
 
 def _joined(head: object, parts: Iterable[Bytes]) -> list[Bytes]:
-    """MessagePack would copy the parts, at both ends."""
+    """A message of an encoded head and raw parts. Within MessagePack, the parts would be copied at both ends."""
     encoded = msgpack.encode(head)
     return [len(encoded).to_bytes(_LENGTH_BYTES) + encoded, *parts]
 
@@ -145,7 +146,7 @@ class Listed(msgspec.Struct, Generic[N], forbid_unknown_fields=True):
     is_whole: bool
     """Whether the node was whole before it looked."""
     since: int
-    """That of the newest layout that it knew of afterwards."""
+    """The `since` of the newest layout that the node knew of after it looked."""
 
 
 class Audit(NamedTuple):
@@ -237,7 +238,7 @@ STATUS = Method[None, NodeStatus]("blobs", "status")
 EPOCHS = Method[None, Listed[int]]("blobs", "epochs")
 NAMES = Method[int, Listed[str]]("blobs", "names")
 DELETE = Method[Deletion, int]("blobs", "delete")
-"""It answers as `Listed.since`."""
+"""The answer is the `since` of the newest layout that the node knows of."""
 MARKS = Method[None, Listed[str]]("blobs", "marks")
 PUT_MARK = Method[str, None]("blobs", "put_mark")
 DELETE_MARKS = Method[Deletion, int]("blobs", "delete_marks")

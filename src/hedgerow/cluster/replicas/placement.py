@@ -57,5 +57,5 @@ class Placement:
 
 
 def usual_k(layout: Layout, size_bytes: int) -> int:
-    """That of a put for which every machine is well."""
+    """How many fragments it takes to read an object of this size, if every machine was well when it was put."""
     return choose_k(size_bytes, layout.k, layout.f, layout.width)

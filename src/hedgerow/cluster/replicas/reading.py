@@ -31,7 +31,8 @@ READS_AT_ONCE = 4096
 CACHED_READS_A_TURN = 32
 OBJECTS_KNOWN = 20_000
 LATE_INQUIRIES_AT_ONCE = 2
-"""Many reads are late together if their holders are busy, and each inquiry would be another call to every one."""
+"""Many reads are late together if their holders are busy, and each inquiry would be another call to every machine. So
+few run at once."""
 _COST_OF_A_LEAD = 10
 
 _Nearness: TypeAlias = Callable[[str], Any]
@@ -68,7 +69,7 @@ class Reader:
         return [found[at] for at in range(len(wanted))]
 
     def _at_hand(self, name: str, span: Span | None) -> Bytes | None:
-        """From a whole copy in this machine's page cache."""
+        """The bytes, if a whole copy is in this machine's page cache."""
         layout = self._live.map.layouts_of(epoch_of(name))[0]
         k = known[1] if (known := self._known.get(name)) else usual_k(layout, _likely_size(span))
         if k == 1 and self._live.me.id in layout.owners(slot_of(name), 1):
@@ -81,7 +82,8 @@ class Reader:
         inquiring: list[asyncio.Task[dict[Search, Bytes]]] = []
 
         def inquire() -> bool:
-            """Beside calls that seem hung. An answer or a proof ends the wait for them."""
+            """Ask every machine, beside the calls that seem hung. Its data, or its proof of a loss, ends the wait for
+            them."""
             if not inquiring:
                 inquiring.append(spawn(self._inquire_in_turn(searches)))
                 inquiring[0].add_done_callback(interrupt)
@@ -134,7 +136,8 @@ class Reader:
             return await self._inquire([it for it in searches if it.data is None])
 
     async def _inquire(self, failed: list[Search]) -> dict[Search, Bytes]:
-        """First by what machines have, then by what they have verified, and last by the name alone."""
+        """Read what the map did not lead to: first from what machines list, then from what they have verified, and last
+        by trying fragments until they match the name."""
         found, wholes = dict[Search, Bytes](), dict[str, Bytes | None]()
         for method in SKIM, REPORT:
             names = sorted({search.name for search in failed})
@@ -166,7 +169,11 @@ class Reader:
         return found
 
     def _follow(self, failed: Search, finding: Finding) -> Search:
-        """Those that had yet to answer may have what their positions suggest, unless they may have spoilt a read."""
+        """A new search, among the holders that an inquiry found.
+
+        Machines that had yet to answer may have what their positions suggest. They come last, unless they may have
+        spoilt a read.
+        """
         map, nearness, name = self._live.map, self._asker.nearness(), failed.name
         known = finding.found.keys() | failed.doubted
         leads: dict[int, Lead] = {}
@@ -184,7 +191,10 @@ class Reader:
         return Search(name, failed.span, failed.size_bytes, iter(leads.values()), lead_for)
 
     async def _decode(self, name: str) -> Bytes | None:
-        """A fragment may be sound, and yet have been made wrongly. One that is damaged is mostly right."""
+        """Fetch every fragment, and try their combinations until one matches the name.
+
+        A fragment with a good checksum may have been made wrongly, and one that is damaged is mostly right.
+        """
         kept: list[tuple[str, Bytes]] = []
         finding = (await self._inquiry.find(SKIM, [name]))[name]
         for id, found in finding.found.items():

@@ -31,15 +31,15 @@ from hedgerow.util.tasks import drop_frames, spawn
 
 CROWD_SHARE, WIDE_CROWD_SHARE = 1 / 3, 1 / 2
 WIDE_MACHINES = 20
-"""With so many, a round costs enough to be worth the longer wait."""
+"""With so many machines, a round costs enough to be worth waiting for `WIDE_CROWD_SHARE`."""
 ENOUGH_PUTS = 32
-"""Half of the writes that a front admits at once."""
+"""A round waits for no more puts than this, however many requests are in progress."""
 SECONDS_A_HOLDER = 0.02
 MOST_SECONDS = 0.3
 """Rounds are at most so far apart, for each machine that they call, and in all."""
 SPARE_SHARE, MOST_SPARE_SHARE = 1 / 4, 1 / 12
-"""Unless a round is full, its holders may wait for other fronts' rounds: for a share of what it has waited, and at most
-of what it might have."""
+"""Unless a round is full, its holders may wait to share a sync with other fronts' rounds. They get the first share of
+the time that this round has waited, and at most the second share of the longest that it could have."""
 COMPANY_SECONDS = 1.0
 """Rounds wait only for so long after two puts have overlapped. The crowd may consist of readers."""
 MOST_PUTS = 256
@@ -82,15 +82,16 @@ def _most_apart(placement: Placement) -> float:
 
 
 class Round:
-    """Its puts share a layout, and the settings of a call. What they send after it has left shares calls too."""
+    """Puts that travel together. They share a layout and the settings of a call, and what they send after the round has
+    left shares calls too."""
 
     def __init__(self, post: "Post", placement: Placement) -> None:
         self.post, self.placement = post, placement
         self.senders: list[Sender] = []
         self.awaited = 0
-        """How many of those a request waits for."""
+        """How many of its puts a request waits for."""
         self.parcel_bytes = 0
-        """Of the largest."""
+        """The size of its largest parcel."""
         self.left_at: float | None = None
         self.is_urgent = self._has_waited = False
         self._opened_at = monotonic()
@@ -112,7 +113,7 @@ class Round:
         return parcel
 
     def leave_after(self, seconds: float) -> None:
-        """With none, at the end of the loop's turn. Only that replaces an earlier order."""
+        """Send the round after so long, or with 0 at the end of the loop's turn. Only 0 replaces an earlier time."""
         loop = asyncio.get_running_loop()
         if seconds > 0:
             self._has_waited = True
@@ -142,7 +143,7 @@ class Post:
     def __init__(self, holder: Holder, peers: Peers, load: Load) -> None:
         self.load = load
         self.puts = 0
-        """Those under way."""
+        """How many puts are under way."""
         self._holder = holder
         self._peers = peers
         self._open: Round | None = None
@@ -168,7 +169,7 @@ class Post:
         return self._open
 
     def join(self, round: Round, sender: Sender, *, may_wait: bool) -> None:
-        """Call it once the put has added its fragments."""
+        """Make a put one of its round's senders, once it has added its fragments, and decide when the round leaves."""
         round.senders.append(sender)
         round.awaited += not is_background()
         round.is_urgent |= not may_wait

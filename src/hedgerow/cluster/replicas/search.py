@@ -45,7 +45,7 @@ class Search:
         self.was_misled = False
         """Whether a holder showed another cut than was guessed."""
         self.doubted: set[str] = set()
-        """One of these gave wrong bytes."""
+        """The machines that gave bytes for a result that proved wrong. At least one is at fault."""
         self._leads, self._lead_for = leads, lead_for
         self._shown: dict[int, Lead | None] = {}
         """The ks that holders have shown, each with its lead until that is followed."""

@@ -24,7 +24,7 @@ class _Known(NamedTuple):
 
 
 class Seen:
-    """For any thread."""
+    """Looks up objects in the catalog. Any thread may use it."""
 
     def __init__(self, catalog: Path) -> None:
         self._catalog = catalog
@@ -32,7 +32,8 @@ class Seen:
         self._lock = threading.Lock()
 
     def entries(self, epoch: int, names: Entries) -> Entries:
-        """Those of these objects, as of the last commit. Raises `Unavailable` if there is no catalog."""
+        """The entries of these objects, as of the catalog's last commit. Raises `Unavailable` if there is no
+        catalog."""
         # One reader at a time, since SQLite cannot restart its log while readers overlap.
         with self._lock, reading(self._catalog) as catalog:
             return joined(of_names(run, names) for run in self._runs(catalog, epoch))

@@ -30,7 +30,7 @@ class Patience:
 
     def __init__(self) -> None:
         self._seconds: dict[str, float] = {}
-        """What each node has for its next answer."""
+        """How long each node may take for its next answer."""
 
     async def wait(self, node: Node, answer: Awaitable[T]) -> T:
         clock = asyncio.get_running_loop().time

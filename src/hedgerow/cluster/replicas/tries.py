@@ -24,8 +24,8 @@ PATIENCE_RATIO = 5
 HASTY_SHARE = 0.02
 HASTY_BURST_BYTES = 2 << 20
 LEAST_HASTY_BYTES = 16 << 10
-"""Such puts are at most this share of the bytes. To drop a spare's fragment again, a keeper reads the whole object, and
-has every owner read its own back, which costs several times as much as the put did."""
+"""Puts that turn to a spare early are at most `HASTY_SHARE` of the bytes. To drop a spare's fragment again, a keeper
+reads the whole object, and has every owner read its own back, which costs several times as much as the put did."""
 
 
 class TooFew(Unavailable):
@@ -49,11 +49,11 @@ def _fragments_of(k: int) -> list[tuple[Held, str]]:
 
 
 class Try:
-    """It tries one machine of a zone at a time, and adds those that let it down to `away`."""
+    """One try at a put. It tries one machine of a zone at a time, and adds those that let it down to `away`."""
 
     def __init__(self, round: Round, haste: Haste, name: str, data: bytes, k: int, away: set[Node]) -> None:
         self.holders: dict[str, Held] = {}
-        """By id, in the order of their answers."""
+        """What each node has stored, by id, in the order of their answers."""
         self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._round = round
         self._haste = haste
@@ -72,7 +72,7 @@ class Try:
         self._standing_in: dict[Parcel, tuple[list[Node], int]] = {}
         """For a call to a stand-in: who comes next if it fails, and how many tries are left."""
         self._slow: set[Node] = set()
-        """Those that are not counted on, while there are others to try."""
+        """The nodes that are too slow to count on, while there are others to try."""
         self._untried: list[Node] = []
         self._failed: list[Node] = []
         self._errors: list[str] = []
@@ -176,7 +176,8 @@ class Try:
         self._top_up()
 
     def _wait_for_spares(self, seconds: float) -> None:
-        """They get the usual patience. If they do not end the put, and the slow are still silent, k gives way."""
+        """Give the spares the usual patience. If they do not end the put, and the slow owners are still silent, try a
+        lower k."""
         slow = set(self._running)
 
         def decide() -> None:
@@ -219,7 +220,7 @@ class Try:
         self._untried = sorted((node for node in self._row if node.zone not in taken), key=self._lags)
 
     def _doubt(self, nodes: list[Node]) -> None:
-        """Only if the spares could end the put without them."""
+        """Count these nodes as slow, if the spares could end the put without them and the budget allows it."""
         nodes = [node for node in nodes if node not in self._slow]
         others = len(self._placement.layout.machines) - len({*nodes, *self._slow, *self._away})
         if nodes and others >= self._needed and self._haste.credit_bytes > 0:
@@ -227,7 +228,10 @@ class Try:
             self._slow.update(nodes)
 
     def _top_up(self) -> None:
-        """First the row, and then others in its zones. One that lags is not tried merely because some are slow."""
+        """Start calls until enough are running: first to the row, and then to other machines of its zones.
+
+        A node that lags is tried only in place of one that failed, and not of one that is slow.
+        """
         running, needed = self._running, self._needed - len(self.holders)
         if len(running) >= needed and not self._slow:
             return

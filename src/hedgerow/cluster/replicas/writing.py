@@ -54,7 +54,8 @@ class Writer:
         self._skims: dict[str, _Skim] = {}
 
     async def put(self, name: str, data: Bytes) -> None:
-        """Fragments of another layout or k do not count, so to change either is to start again."""
+        """Store an object durably. Fragments of another layout or k do not count, so a change of either starts the put
+        again."""
         self._haste.earn(len(data))
         data = bytes(data)  # Stragglers outlive the caller's buffer.
         away: set[Node] = set()
@@ -96,7 +97,10 @@ class Writer:
             await self._confirm(placement, [placement.by_id[id] for id in attempt.holders], name)
 
     async def _confirm(self, placement: Placement, holders: list[Node], name: str) -> None:
-        """A holder's disk may hang on reads, or it may have handed its fragment over. So any others will do."""
+        """Check after a slow put that the object is still covered.
+
+        A holder's disk may hang on reads, or it may have handed its fragment over. So any others that have it will do.
+        """
         asked = spawn(self._are_enough(placement, holders, name))
         try:
             while True:
@@ -118,7 +122,8 @@ class Writer:
             abandon([asked])
 
     async def _are_enough(self, placement: Placement, nodes: list[Node], name: str) -> bool:
-        """The puts of a slow round ask together, or their questions would add to an overload."""
+        """Whether what these nodes have covers the object. The puts of a slow round ask together, or their questions
+        would add to an overload."""
         skims = {node.id: self._skim_of(node) for node in nodes}
         for skim in skims.values():
             skim.names.append(name)
@@ -135,7 +140,7 @@ class Writer:
         return _is_covered(placement, name, reports)
 
     def _skim_of(self, node: Node) -> _Skim:
-        """One that has yet to be sent."""
+        """The next question to this node, which has yet to be sent and can take more names."""
 
         async def ask() -> Reports | None:
             del self._skims[node.id]

@@ -79,16 +79,16 @@ from hedgerow.util.tasks import spawn
 _BUNDLERS = 8
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _NICER = 8
-"""A sixth of the weight, where processors are short."""
+"""So many steps of niceness give a process a sixth of the scheduler's weight."""
 _REFUSING_SECONDS = 1.0
-"""A process that has slept gets this long to refuse the requests that it has."""
+"""After its machine was suspended, a process gets this long to refuse the requests that it has, and then restarts."""
 _HANDOVER_SECONDS = 1.0
-"""Within the grace that the supervisor gives a worker to stop."""
+"""A home that stops has this long to hand over its runs. That is within the grace that its supervisor gives it."""
 _SMALL_CACHE_BYTES = 128 << 20
 _FRONT_CACHE_SHARE = 1 / 3
-"""Of a core's memory. The rest is for requests in progress and for the index."""
+"""The share of a core's memory that a front caches with. The rest is for requests in progress and for the index."""
 _INDEX_NODE_CACHE_SHARE = 1 / 12
-"""A machine that holds the index and no objects is there for its memory."""
+"""The same on a machine that holds the index and no objects, whose memory is there for the index."""
 
 logger = logging.getLogger(__name__)
 
@@ -198,7 +198,8 @@ async def run_keeper(
 
     @live.derived
     def bundlers(_: Map) -> list[Node]:
-        """Each follows the whole log and moves much data. Machines that are there for the index have idle cores."""
+        """The nodes that build bundles. Each follows the whole log and moves much data, so those that hold only the
+        index, whose cores are idle, come first."""
         fit = [node for node in Peers.ranked("\tbundlers", live.active()) if node.storage or node.index]
         return sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
@@ -263,7 +264,7 @@ async def run_keeper(
 
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
-    """Whether it was never published as an object. A pack that still rides has yet to be."""
+    """Whether repair may do without this object: it is a pack that is still inline in the refs, or it is garbage."""
     (riding,) = await refs.get(records.PACK + name)
     return bool(riding and is_intact(name, riding.value)) or await is_garbage(engine, name)
 
@@ -333,13 +334,14 @@ async def _end_with_history(watcher: IdentityWatch, refs: JournalRefs) -> None:
 
 
 def _start_again(reason: str) -> None:
-    """The supervisor starts another process, which remembers nothing."""
+    """End this process, so that the supervisor starts another, which remembers nothing."""
     logger.warning("%s, so this process starts again", reason)
     os._exit(1)
 
 
 def _take_priority(role: str) -> None:
-    """Every operation waits for the leader and the queues. Without the right to raise them, the others give way."""
+    """Favour the journal and the home, for which every operation waits. Without the right to raise their priority, the
+    other roles lower theirs."""
     with suppress(PermissionError):
         os.nice(-_NICER)
     if role not in ("journal", "home"):
@@ -347,7 +349,8 @@ def _take_priority(role: str) -> None:
 
 
 def _keep_large_buffers() -> None:
-    """A keeper's are of several megabytes. To map and clear each afresh would be a seventh of its work."""
+    """Have malloc keep freed buffers of several megabytes. To map and clear each afresh would be a seventh of a
+    keeper's work."""
     with suppress(AttributeError):  # Only glibc has the call.
         ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 96 << 20)

@@ -16,7 +16,8 @@ from hedgerow.storage.refs import Entry
 from hedgerow.util.tasks import Cache
 
 RECALL_SECONDS = 2.0
-"""In a cluster. A wrong guess costs a write its segment, and is likelier the older it is."""
+"""For how long a cluster's front guesses. A wrong guess costs a write its segment, and an older guess is likelier to be
+wrong."""
 LANDINGS = LAST_REMOVAL, LAST_RIVAL_WRITE
 _REMEMBERED = 4096
 _ABSENT = Entry(b"", 0)
@@ -25,10 +26,10 @@ _ABSENT = Entry(b"", 0)
 class Guess(msgspec.Struct, frozen=True):
     fence: Fence
     archived: int
-    """As in that fence's `Epoch`."""
+    """How far op records had been archived in the fence's `Epoch`."""
     entries: dict[str, Entry | None]
     names: Sequence[str]
-    """Those of the entries that are guessed. Any others were read for this operation, under `reign`."""
+    """The names whose entries are guessed. Any others were read for this operation, in the leader's term `reign`."""
     reign: int = 0
 
 
@@ -39,15 +40,17 @@ class Recall:
         self.landings: dict[str, Entry] = {}
         """What it last read of the keys that order landings."""
         self.restrictions = Restrictions(), 0
-        """As it last read them, with their revision. Whatever rests on them is guarded by that."""
+        """The restricted prefixes as last read, with their revision. A transaction that rests on them is guarded by
+        that."""
         self._epoch: tuple[Fence, int, float] | None = None
         self._refs: Cache[tuple[Entry, float | None]] = Cache(_REMEMBERED)
-        """Each with the time at which this process wrote it, if it did and the branch has no other writer."""
+        """Each ref's entry, with the time at which this process wrote it, if it did and the branch has no other
+        writer."""
         self._op_ids: Cache[bool] = Cache(_REMEMBERED)
 
     @property
     def archived(self) -> int:
-        """As in the newest `Epoch` that it has read."""
+        """How far op records had been archived in the newest `Epoch` that this process has read."""
         return self._epoch[1] if self._epoch else 0
 
     def saw_epoch(self, fence: Fence, archived: int) -> None:
@@ -78,14 +81,15 @@ class Recall:
             self._refs.put(name, (known[0], None), 1)
 
     def may_guess(self, op_id: str) -> bool:
-        """Only once for an op id. One that comes again is likely to have an outcome."""
+        """Whether to try an operation on a guess. Each op id gets one, since one that comes again is likely to have an
+        outcome."""
         if not self.seconds or self._op_ids.get(op_id):
             return False
         self._op_ids.put(op_id, True, 1)
         return True
 
     def guess(self, names: Sequence[str]) -> Guess | None:
-        """The refs, if this process has lately written the first of them."""
+        """A guess of these refs, if this process has lately written the first of them and knows the others."""
         if not (self._epoch and names and (first := self._refs.get(names[0])) and first[1] is not None):
             return None
         fence, archived, read_at = self._epoch

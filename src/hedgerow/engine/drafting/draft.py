@@ -52,12 +52,12 @@ from hedgerow.storage.urgency import putting_urgently
 from hedgerow.util.tasks import map_limited
 
 _MOST_REPLAYED_SEGMENTS = 128
-"""A plan that names more is not kept in its commit."""
+"""A plan that names more segments is not kept in its commit for a merge to reuse."""
 MOST_QUEUED_SEGMENTS = 4096
-"""One that names more is prepared before it goes to the queue."""
+"""A plan that names more segments has its tree prepared before it goes to the queue, which it would hold up."""
 _SEGMENTS_A_STEP = 256
 ROW = ""
-"""In the place of a key's column, the row."""
+"""Stands for the row itself, where a key's column is expected."""
 
 
 class Source(NamedTuple):
@@ -72,7 +72,7 @@ class _Edit(NamedTuple):
     number: int
     segment: Segment
     positions: I64 | None
-    """None for all."""
+    """The positions that it holds or releases, or None for all."""
     is_held: bool
     flags: int
 
@@ -83,9 +83,9 @@ class Moves:
 
     left: list[int] = field(default_factory=list)
     came: list[int] = field(default_factory=list)
-    """These two leave out a row that has taken the place of one with the same payload."""
+    """The rows that stopped and began to show. Neither list has a row that replaces another with the same payload."""
     carried: dict[int, int] = field(default_factory=dict)
-    """For a row that takes over the keys of another, that other."""
+    """For each row that takes over the keys of another, that other row."""
 
     def __bool__(self) -> bool:
         return bool(self.left or self.came or self.carried)
@@ -104,16 +104,17 @@ class Draft:
         self.conflicts = Conflicts()
         self.counts = Counts()
         self.replaced = 0
-        """How many of those added take the place of a row or value that showed."""
+        """How many of the cells counted as added take the place of a row or value that showed."""
         self.hidden = 0
-        """How many of those added do not show, less how many of those removed did not."""
+        """How many of the cells counted as added do not show, less how many of those counted as removed did not."""
         self.gained: Counter[str] = Counter()
         self.lost: Counter[str] = Counter()
         """How many rows gain and lose each column. One whose value is replaced does both."""
         self.types: dict[str, pa.DataType | None] = {}
-        """Those of what it adds. None notes a key that only removed rows gain."""
+        """The type of each column that it adds to. None notes a key that only removed rows gain."""
         self.narrowed: dict[str, pa.DataType | None] = {}
-        """The types that an undo or a merge sets, whatever the columns have now. None frees one."""
+        """The types that an undo or a merge sets, whatever the columns have now. None leaves a column without a
+        type."""
         self.source_id: Pointer = ""
         """What a merge takes in."""
         self.renewed: tuple[list[Claims], list[Claims]] = [], []
@@ -123,7 +124,8 @@ class Draft:
         self.changed: set[str] = set()
         """The producers whose cells it changes, hides or shows. To store a value again is no change."""
         self.superseded: set[str] = set()
-        """Those for which it takes the right to replace. A merge works that out in full only for a protected branch."""
+        """The producers for whose cells it needs the right to replace. A merge lists them all only for a protected
+        branch."""
         self._restores_freely = False
         self.attached: set[str] = set()
         """The producers of the segments of values that a large merge has taken in bulk."""
@@ -136,7 +138,7 @@ class Draft:
         """The keys that must stay absent from cells which it does not change."""
         self.detached: Detached | None = None
         self.derivation: Derivation | None = None
-        """That of the values which it stores."""
+        """From which commit and inputs `enrich` computed the values that this draft stores."""
         self.reverted = ""
         self.is_copied = False
         """Whether it repeats another store's removals."""
@@ -173,6 +175,7 @@ class Draft:
         return part
 
     def include(self, part: "Draft") -> None:
+        """Add what a `part` has planned to this draft."""
         for name in Counts.__struct_fields__:
             setattr(self.counts, name, getattr(self.counts, name) + getattr(part.counts, name))
         self.replaced += part.replaced
@@ -239,7 +242,8 @@ class Draft:
             self.take_type(key_column(producer, key), None)
 
     def narrow(self, column: str, type: pa.DataType | None) -> None:
-        """Set a type that holds all that the column has after this draft, and so rest on no more arriving."""
+        """Give a column a type that holds all that it has after this draft. The plan then rests on no more values
+        arriving."""
         self.narrowed[column] = type
         self.supersede(_producer_of(column))
         if is_key_column(column):
@@ -248,7 +252,8 @@ class Draft:
             self.rests_on_all_rows = True
 
     def excuse_restores(self) -> None:
-        """Those made so far take no right to replace. A merge of them does, so it cannot reuse this plan."""
+        """Ask no right to replace for the restores that are planned so far. A merge of them needs that right, so it
+        cannot reuse this plan."""
         self._restores_freely, self.superseded = bool(self.superseded), set()
 
     def suppress(self, column: str, stored: I64) -> None:
@@ -258,7 +263,7 @@ class Draft:
             self.counts.suppressed += len(stored)
 
     def suppress_once(self, column: str, stored: I64) -> None:
-        """The same, for those that are not counted yet."""
+        """`suppress`, for the addresses that are not counted yet."""
         counted = [each for name, each in self._suppressed if name == column]
         self.suppress(column, np.setdiff1d(stored, np.concatenate([stored[:0], *counted])))
 
@@ -330,6 +335,7 @@ class Draft:
         self._seen.add(number)
 
     async def watch(self, numbers: I64) -> None:
+        """Make it a premise that these segments keep their states."""
         self._states.update(zip(numbers.tolist(), (await self.target.states(numbers)).tolist(), strict=True))
 
     def premises(self) -> Premises:
@@ -374,6 +380,7 @@ class Draft:
         return Plan(change, self.premises(), self.counts)
 
     async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:
+        """Finish the plan and propose it. Raises `Stale` if a premise has failed."""
         plan = await self.finish(action, origin)
         named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
         is_kept = not (origin or self.narrowed or self._restores_freely) and named <= _MOST_REPLAYED_SEGMENTS
@@ -409,12 +416,14 @@ class Draft:
         raise Stale
 
     async def _date_later(self, plan: Plan) -> Plan:
+        """The plan with one more segment, which holds nothing and only dates the commit later. See `LandingOrder`."""
         columns, claims = {"date": pa.nulls(1)}, idle_claims(self.engine, self.attempt.intent.op_id)
         staged = await self.stage(DATE_PRODUCER, columns, columns, claims, self.order.kind == "removal")
         self.written[staged.number] = staged.segment
         return replace(plan, change=replace(plan.change, seen=[*plan.change.seen, staged.number]))
 
     async def _holdings(self) -> Change:
+        """The states and masks that the edits give their segments."""
         by_segment: dict[int, list[_Edit]] = {}
         for edit in self._edits:
             by_segment.setdefault(edit.number, []).append(edit)
@@ -502,7 +511,11 @@ class Draft:
         return {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
 
     async def _give_up_types(self) -> None:
-        """Nulls keep a column in the type of values that are gone. Untyped ones, and a row's, refuse no merge."""
+        """Settle a merge's clashes of types where one side no longer needs its type.
+
+        Nulls keep a column in the type of values that are gone. Untyped nulls, and those in a row's column, refuse no
+        merge.
+        """
         engine, target = self.engine, self.target
         for column in target.widened(self._offered_types())[1] if self.source_id else ():
             if target.count(column) <= self.lost[column]:
@@ -563,7 +576,7 @@ async def proposal_of(
     restores_bases: bool = False,
     rests_on_history: bool = False,
 ) -> Proposal:
-    """That of a plan which the caller's permit allows."""
+    """The proposal of a plan, which the caller's permit must already have allowed."""
     intent = attempt.intent
     ref, revision = attempt.branch(branch)
     time = clock = await attempt.engine.now()
@@ -609,7 +622,7 @@ async def proposal_of(
 
 
 async def propose(engine: Engine, proposal: Proposal) -> Commit:
-    """Hand it to the branch's queue."""
+    """Hand a proposal to its branch's queue. Raises `Stale` if it does not land."""
     if proposal.source:
         engine.recall.share(proposal.name)
     if (commit := await engine.committer.land(proposal)) is None:

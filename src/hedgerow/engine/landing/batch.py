@@ -51,7 +51,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     """The earliest that its commit may have. Only a wait in the queue, or a seal, makes it later."""
     plan: Plan
     segments: dict[int, bytes]
-    """Those that it wrote, with their seals."""
+    """The seals of the segments that it wrote, by number."""
     replay: Counts | None = None
     """The counts of a merge of this commit alone, if the plan is to be kept for that."""
     token: str = ""
@@ -64,7 +64,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     lease: str = ""
     """The key that its operation renews for as long as it runs."""
     reign: int = 0
-    """As in `Attempt`."""
+    """The leader's term in which its planner read the refs, as in `Attempt`."""
     guesses: dict[str, int] = {}
     """`Attempt.confirmation`: keys, with the revisions that they must have."""
     clock: datetime | None = None
@@ -78,10 +78,11 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     rests_on_history: bool = False
     """Whether it is right only on the head that its planner read. Even a merge that changes no cell adds a route."""
     facts: tuple[str, ...] = ()
-    """Those that its lineage must have, besides its first parent's."""
+    """The facts that its commit's lineage must have, besides those of its first parent."""
 
     def kept_packs(self) -> list[str]:
-        """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
+        """The packs that the collector must keep for this commit. Later merges are judged by the merge or revert that
+        it reverts, which no branch need have."""
         is_needed = self.plan.change.notes or self.restores_bases
         return [pack.split(self.reverted)[0]] if self.reverted and is_needed else []
 
@@ -96,12 +97,12 @@ class Batch(msgspec.Struct, frozen=True):
     pack: NewPack
     proposals: list[Proposal]
     commits: dict[int, Commit]
-    """By the `id` of their proposals."""
+    """Each proposal's commit, by the proposal's `id`."""
     first_depth: int
     ancestors: set[str]
     """The lines that the branch descends from."""
     stamped_at: float
-    """By the monotonic clock."""
+    """When its commits were stamped, by the monotonic clock."""
 
 
 def clock_after(parent: StoredCommit, own_time: datetime | None) -> datetime | None:

@@ -25,6 +25,7 @@ MAX_WAITING = 8192
 MAX_BATCH = 256
 """The commits in one pack."""
 _MAX_BATCH_TAIL = 256
+"""A batch ends once its changes add so many entries to the manifest's tail."""
 
 
 Answer: TypeAlias = Callable[[Commit | Exception | None], None]
@@ -50,7 +51,7 @@ class _Queue:
     is_awake: bool = False
     awaits_round: bool = False
     is_due: bool = False
-    """Whether any that wait have had their round."""
+    """Whether the waiting proposals may be taken now, since the round in which they gathered has ended."""
 
     def serves(self, op_id: str) -> bool:
         return op_id in self.reservations or any(each.proposal.op_id == op_id for each in self.waiting)
@@ -73,11 +74,12 @@ class _Queue:
     async def refuse(
         self, refs: Refs, errands: Errands, stale: _Waiting, notice: notices.Notice | None
     ) -> None:
-        """Answer once it is worth planning again."""
+        """Tell a proposal's planner that it is stale, but only once it is worth planning again."""
         if notice and time.monotonic() - self.rival_at < notice.seconds:
             await errands.post(refs, stale.proposal.name, notice)
         await self.reservations.turn(stale.proposal)
-        if stale.proposal.reserve_seconds and self.flights:  # They left before its reservation.
+        # Those batches left before its reservation began.
+        if stale.proposal.reserve_seconds and self.flights:
             await self.flights[-1].ended.wait()
         stale.answer(None)
 
@@ -85,9 +87,10 @@ class _Queue:
 class Queues:
     def __init__(self, refs: Refs, commits: Commits, recall: Recall, errands: Errands) -> None:
         self.most_flights = 1
-        """How many of a branch's batches may be on their way at once. More pay only if swaps arrive in order."""
+        """How many of a branch's batches may be in flight at once. More than one pays only if swaps arrive in order."""
         self.when_due: Callable[[Callable[[], object]], object] | None = None
-        """If set, proposals gather until it calls back, unless rivals are taking turns. Each pack costs its readers."""
+        """If set, proposals gather until this calls back, since fewer packs are cheaper to read. One that asks for a
+        reservation does not wait."""
         self._refs = refs
         self._errands = errands
         self._swaps = Swaps(refs, commits, recall, errands)
@@ -97,7 +100,7 @@ class Queues:
         return {name: len(queue.waiting) for name, queue in self._queues.items()}
 
     def longest_line(self) -> int:
-        """The most rivals that wait for their turns at one branch."""
+        """The most operations that wait for a reservation at any one branch."""
         return max((queue.reservations.line for queue in self._queues.values()), default=0)
 
     async def land(self, proposal: Proposal) -> Commit | None:
@@ -125,8 +128,8 @@ class Queues:
         queue.wake()
 
     def _wake(self, name: str) -> None:
-        """A batch is taken once all the proposals of this turn of the loop have come."""
-        # With nobody waiting the queue could only end, and its last flight wakes it for that.
+        """Take a batch at the end of this turn of the loop, so that it has all the proposals that come in the turn."""
+        # With no proposal waiting, all that is left is to delete the queue. Its last flight wakes it for that.
         if (queue := self._queues.get(name)) and not queue.is_awake and (queue.waiting or not queue.flights):
             queue.is_awake = True
             asyncio.get_running_loop().call_soon(self._launch, name, queue)
@@ -167,7 +170,7 @@ class Queues:
 
 
 def _settle(answer: asyncio.Future[Commit | None], result: Commit | Exception | None) -> None:
-    """It is done already if its caller has gone."""
+    """Give the future its result, unless its caller has gone and cancelled it."""
     if answer.done():
         return
     if isinstance(result, Exception):

@@ -24,7 +24,7 @@ class _Reservation:
         self.granted = asyncio.Event()
         self.must_wait = False
         self.place = 0
-        """How many were granted before its operation's first."""
+        """How many reservations had been granted before this operation's first."""
         self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
         self._rests_on_all_up_to = stale.plan.change.prepared.highest if stale.plan.change.prepared else 0
 
@@ -53,7 +53,7 @@ class _Reservation:
 
 class Reservations:
     def __init__(self, refs: Refs, changed: Callable[[], None]) -> None:
-        """`changed` is called when one ends."""
+        """`changed` is called when a reservation ends."""
         self._refs = refs
         self._changed = changed
         self._granted: dict[str, _Reservation] = {}
@@ -71,7 +71,11 @@ class Reservations:
         return len(self._waiting)
 
     def request(self, stale: Proposal) -> Notice | None:
-        """Note that a proposal was stale. One that had its turn keeps it, and gets a notice that could be posted."""
+        """Note that a proposal was stale, and grant or queue its reservation.
+
+        If it was stale in spite of a reservation, it keeps that, and this returns a notice that could warn other
+        processes.
+        """
         if not stale.reserve_seconds:
             return None
         reservation = _Reservation(stale)
@@ -86,10 +90,10 @@ class Reservations:
         return None
 
     async def turn(self, stale: Proposal) -> None:
-        """Return when it is worth planning this operation again. One that is tired of waiting keeps its place.
+        """Return when it is worth planning this operation again: once it has its reservation, or after a few seconds.
 
-        So does one that has just joined the line, and tries once more at once: what overtook a rerun has often left it
-        nothing to add, and it then needs no turn.
+        An operation that has just joined the line plans once more at once. What overtook a rerun has often left it
+        nothing to add, and it then needs no reservation. Either way it keeps its place in the line.
         """
         if (reservation := self._waiting.get(stale.op_id)) and reservation.must_wait:
             with suppress(TimeoutError):
@@ -107,7 +111,8 @@ class Reservations:
                     self._grant(reservation)
 
     def holds_back(self, proposal: Proposal, grants: int) -> bool:
-        """Only those that were granted before a proposal came hold it back, or a stream of them would for ever."""
+        """Whether a reservation holds this proposal back. Only those granted before it came do, or a stream of them
+        would hold it for ever."""
         change = proposal.plan.change
         return proposal.op_id not in self._granted and any(
             each.place < grants and each.is_spoiled_by(change) for each in self._granted.values()

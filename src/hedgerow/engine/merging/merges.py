@@ -68,9 +68,11 @@ _REMEMBERED_ROWS = 1 << 20
 
 
 class _Part(NamedTuple):
+    """The plan for one of the source's segments. A later attempt reuses it while its premises hold."""
+
     draft: Draft
     row_segments: set[int]
-    """For values, the segments of their rows, where it has looked those up."""
+    """For a segment of values, the segments of their rows, if the plan has looked those up."""
 
 
 class _Read(NamedTuple):
@@ -85,11 +87,11 @@ class _Placed(NamedTuple):
 
     claims: Claims
     theirs: I64
-    """Their anchors in the source."""
+    """The values' anchors in the source. `anchors` are those in the target."""
     anchors: I64
     sight: keys.Sight
     is_plain: Mask
-    """Whether one could be held unread, if the target had nothing for its cell."""
+    """For each value, whether it could be held unread if the target had nothing for its cell."""
 
 
 class Merge:
@@ -101,7 +103,7 @@ class Merge:
         self._parts: dict[int, _Part] = {}
         self._read: Cache[_Read] = Cache(_REMEMBERED_ROWS)
         self._planned: tuple[tuple[Pointer, str, bool], Fence] | None = None
-        """The source, the target's line and protection, and the fence with which those were planned."""
+        """What `_parts` were planned with: the source's commit, the target's line and protection, and the fence."""
         self._ahead: asyncio.Task[None] | None = None
 
     async def attempt(self, attempt: Attempt) -> Commit:
@@ -147,12 +149,16 @@ class Merge:
         return draft, await draft.finish(self._action, source_id)
 
     def _read_ahead(self, attempt: Attempt, write_id: Pointer, write: StoredCommit) -> None:
-        """Not in a folder, whose reads are no trips."""
+        """Begin to fetch what a full plan would need, in case the kept plan proves stale. A folder's reads are too
+        quick for this to gain."""
         if attempt.engine.recall.seconds and not self._ahead:
             self._ahead = reading_ahead.start(attempt.engine, write_id, write)
 
     async def _is_allowed(self, attempt: Attempt, write: StoredCommit, plan: Plan) -> bool:
-        """For certain. A kept plan does not say whose values it changes, but its segments tell the simple cases."""
+        """Whether the permit surely allows this merge. If not, it is planned in full, which decides.
+
+        A kept plan does not say whose values it changes, but its segments tell the simple cases.
+        """
         permit, is_protected = attempt.intent.permit, attempt.branch(self._into)[0].protected
         changed = set[str]()
         if is_protected and permit.producers:
@@ -192,7 +198,8 @@ class Merge:
         return draft
 
     async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:
-        """That of the earlier attempts, if what they stored can still be published."""
+        """The fence of the earlier attempts, if what they stored can still be published. Otherwise forget their
+        work."""
         if self._planned and self._planned[0] == sides:
             fence = self._planned[1]
             if fence == attempt.fence or (await attempt.engine.refs.get(*fence.guard()))[0]:
@@ -270,7 +277,8 @@ class _Planner:
     async def _take_all(
         self, segments: dict[int, Segment], take: Callable[[_Part, int, Segment], Awaitable[None]]
     ) -> set[int]:
-        """Returns the segments that had no part from an earlier attempt."""
+        """Plan each of these segments with `take`, unless it can be held unread or has a part from an earlier attempt.
+        Returns those that were planned anew."""
         lacking, parts = [], {}
         for number, segment in segments.items():
             is_in_place = segment.producer is None or (self._rows_are_in_place and not self._wholes)
@@ -303,7 +311,8 @@ class _Planner:
         return bool((ours | theirs) & (CONTESTED | MASKED) or theirs & LIVE)
 
     async def _may_go_unread(self, segment: Segment) -> bool:
-        """A protected branch must know whether it brings a removal."""
+        """Whether the target may hold a segment unread. A protected branch must first know that it brings no removal or
+        replacement."""
         if segment.producer is None or not self._draft.is_protected:
             return True
         return await value_revisions.are_all_first(self._engine.segments, segment)
@@ -323,7 +332,10 @@ class _Planner:
         await draft.gain_whole(self._source, np.array([number]), kind, count)
 
     async def _take_rows(self, part: _Part, number: int, segment: Segment) -> None:
-        """An id belongs to the part of its revision if the target has not seen that, and otherwise to its row's."""
+        """Plan a segment of rows, or of their revisions.
+
+        An id is planned once: with its revision if the target has not seen that, and otherwise with its row.
+        """
         if not (read := self._read.get(number)):
             read = _Read(await self._engine.segments.claims(segment), np.zeros(segment.size, np.int64))
             self._read.put(number, read, segment.size)
@@ -340,7 +352,10 @@ class _Planner:
         await rows.join(part.draft, offer, self._policy, matches, np.flatnonzero(is_own))
 
     async def _take_values(self, part: _Part, number: int, segment: Segment) -> None:
-        """A cell belongs to the part of the segment in which it stands, for the anchor of its row."""
+        """Plan a segment of values.
+
+        A cell is planned once: with the segment in which it stands in the source, for the anchor of its row.
+        """
         engine, draft, source, after = self._engine, part.draft, self._source, self._after
         assert segment.producer
         claims = await engine.segments.claims(segment)

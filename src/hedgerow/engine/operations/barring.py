@@ -1,8 +1,10 @@
 """Barring the tries of a call that are under way, so that a refusal is final and the op id stays free.
 
-Every try has a *ticket*, at first 0, and lands only if that is the revision of its call's `BARRED` key. Any other is
-told the right one. Its client sends it again at once, unless it has given up on that try, which so comes to nothing.
-A call is a request without its data, of which a refused one may have no hash.
+Every try has a *ticket*, at first 0, and lands only if that is the revision of its call's `BARRED` key. A try with
+another ticket is told the right one. If its client still waits for it, the client sends it again at once. A try that
+was given up is not sent again, and so never lands.
+
+A *call* is a request without its data, since refused data may have no hash.
 """
 
 from hedgerow.api import limits

@@ -60,16 +60,18 @@ class Intent(msgspec.Struct, frozen=True):
     author: str = ""
     message: str = ""
     former_requests: tuple[bytes, ...] = ()
-    """What earlier formats recorded for the same request."""
+    """The hashes that earlier formats recorded for the same request."""
     is_failover: bool = False
+    """Whether the client has sent it before, and got no answer. An earlier try may still be running on another node."""
     ticket: int = 0
+    """The revision that the call's `barred_key` must have for this try to land. See `barring`."""
     call: bytes = b""
     """The hash of the request without its data."""
     facts: tuple[str, ...] = ()
     """What a write adds to its branch's lineage."""
 
     def under(self, prefix: str) -> "Intent":
-        """Its op record then says who may read it."""
+        """This intent, marked with its target's restricted prefix, so that its op record says who may read it."""
         request = restrictions.marked_request(restrictions.unmarked_request(self.request), prefix)
         return self if request == self.request else msgspec.structs.replace(self, request=request)
 
@@ -81,8 +83,9 @@ class Intent(msgspec.Struct, frozen=True):
 class Attempt(msgspec.Struct, frozen=True):
     """One try at an operation, with the refs as they were when it found its op id unused, or as it guesses them.
 
-    An attempt on a guess answers only with what it has published under `confirmation`. Its transaction then finds
-    the refs as guessed and no op record, while the fence holds. So a record could be only where `archived` looked.
+    An attempt on a guess has not read the op record. So it may answer only with what it has published under the guards
+    of `confirmation`. That transaction proves that the refs were as guessed and that the metadata store had no op
+    record. While the fence holds, the only other place for a record is the archive, where `archived` has looked.
     """
 
     engine: Engine
@@ -94,14 +97,16 @@ class Attempt(msgspec.Struct, frozen=True):
     lease: str = ""
     """The key of the operation's lease."""
     reign: int = 0
-    """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
+    """The leader's term, if the refs were read without proof that it still leads. What the attempt publishes must then
+    be guarded by this revision of `REIGN`."""
     archived: asyncio.Future[bytes | None] | None = None
     """For a guess, the op record in the archive."""
     guessed: Sequence[str] = ()
     """For a guess, the names whose entries were not read."""
     allowance: Allowance | None = None
+    """Decides how long a reservation a retry may ask for."""
     started: float = 0
-    """These two are for retries."""
+    """When this try began, by the monotonic clock. The length of a reservation follows from it."""
 
     @property
     def is_retry(self) -> bool:
@@ -109,7 +114,7 @@ class Attempt(msgspec.Struct, frozen=True):
 
     @property
     def reserve_seconds(self) -> float:
-        """Ask once the work is done: how long to hold others back, should it prove stale."""
+        """How long to hold other writers back if this attempt proves stale. Read it once the attempt's work is done."""
         return self.allowance.ask(self.earlier, time.monotonic() - self.started) if self.allowance else 0
 
     @property
@@ -117,11 +122,15 @@ class Attempt(msgspec.Struct, frozen=True):
         return self.archived is not None
 
     def may_plan_on(self, name: str) -> bool:
-        """Only the first of the guessed refs is likely to be current."""
+        """Whether to plan a commit on this ref. Of guessed refs, only the first is likely to be current."""
         return not self.guessed or name == self.guessed[0]
 
     async def confirmation(self, but: str | None = None) -> dict[str, int]:
-        """The guards under which its ticket and any mandate are good, and a guess is as good as a read."""
+        """The guards that this attempt's transaction needs: its ticket, an errand's mandate, and each guessed ref `but`
+        one.
+
+        Raises `Unread` if the attempt is on a guess, and the archive has a record for its op id.
+        """
         guards = {self.intent.barred_key: self.intent.ticket}
         if mandate := self.engine.errands.mandate:
             guards |= mandate.guards
@@ -142,7 +151,7 @@ class Attempt(msgspec.Struct, frozen=True):
         return directory.require_branch(name, ref_in(entry)), entry.revision if entry else 0
 
     async def resolve(self, name: str) -> Pointer:
-        """A source, unless it is restricted and the target is not under the same prefix."""
+        """The commit that a source names. A restricted source is refused unless the target is under the same prefix."""
         ref, _ = self.ref(name)
         commit_id = ref.head if ref else await resolve_commit(self.engine, name)
         line = ref.line if ref else (await self.engine.commits.get(commit_id)).line
@@ -177,9 +186,10 @@ Work: TypeAlias = Callable[[Attempt], Awaitable[Outcome]]
 async def perform(
     engine: Engine, intent: Intent, names: Sequence[str], work: Work, is_fork: bool = False
 ) -> Outcome:
-    """Return the op id's recorded outcome, or else run `work`, which reads the refs `names` and records one.
+    """Return the op id's recorded outcome, or else run `work`, which reads the refs `names` and records an outcome.
 
-    If it `is_fork`, the first of two names is expected to be free, and is made from the head of the second.
+    `is_fork` says that the operation makes the first of two names from the head of the second, so the first is expected
+    to be free.
     """
     limits.check_name("the op id", intent.op_id)
     may_name_a_commit = intent.permit.target != limits.ABSORBED and sum(map(_check_name, names)) > 0
@@ -199,7 +209,7 @@ async def _refuse_message(_: Attempt) -> Outcome:
 
 @lru_cache(1024)
 def _check_name(name: str) -> bool:
-    """Returns whether it may be a commit id."""
+    """Refuse a malformed name. Returns whether the name may be a commit id."""
     limits.check_ref_name(name)
     return bool(limits.COMMIT_ID.fullmatch(name) or limits.SHORT_COMMIT_ID.fullmatch(name))
 
@@ -207,7 +217,10 @@ def _check_name(name: str) -> bool:
 async def _attempts(
     engine: Engine, intent: Intent, names: Sequence[str], work: Work, run: Run, is_fork: bool
 ) -> Outcome:
-    """The first may be on a guess. No refusal, nor any other answer that is not recorded, rests on that."""
+    """Make one attempt on a guess of the refs, if there is one, and then attempts on reads.
+
+    The guess may be wrong, so a refusal from that attempt is dropped, and the refs are read.
+    """
     engine.errands.begin(intent.op_id, intent.request)
     if not engine.recall.may_guess(intent.op_id) or intent.is_failover:
         return await _attempts_on_reads(engine, intent, names, work, run, 0)
@@ -235,10 +248,11 @@ async def _attempts(
 
 
 async def _guess_fork(engine: Engine, name: str, source: str) -> Guess | None:
-    """Read the source, and guess that the name is free. All forks of a trunk read the same keys, which travel once.
+    """Read the source, and guess that the new name is free. All forks of a trunk then read the same keys, so concurrent
+    ones share one read.
 
-    A name that is in none of the epoch's tables cannot leave the ref store for one while the fence holds. So a guard
-    finds it, if it is taken.
+    If the name is taken, the transaction's guard finds that. A name that is in none of the epoch's tables cannot move
+    from the metadata store into one while the fence holds.
     """
     keys = records.REF + source, records.HEAD_PACK + source, REIGN, *LANDINGS
     epoch, fence, (entry, pack, reign, *landings), _ = await engine.read_with_epoch(keys, ())
@@ -258,6 +272,7 @@ async def _guess_fork(engine: Engine, name: str, source: str) -> Guess | None:
 async def _attempts_on_reads(
     engine: Engine, intent: Intent, names: Sequence[str], work: Work, run: Run, earlier: int
 ) -> Outcome:
+    """Read the refs and the op record, and run `work` on them, again and again while it proves stale."""
     allowance, first = Allowance(), earlier
     while earlier < _MAX_ATTEMPTS:
         others = [run.key, intent.barred_key, *LANDINGS]
@@ -294,7 +309,8 @@ async def _attempts_on_reads(
             if allowance.is_spent:
                 raise TooSlow(allowance.wanted_seconds) from None
             await engine.errands.before_retry(engine.refs)
-        except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
+        # These refusals are not recorded, but they too rest on the read, which may have been stale.
+        except (InvalidInput, Unauthorized):
             if not reign or await engine.refs.commit(reign_guard(reign), {}):
                 raise
         earlier += 1

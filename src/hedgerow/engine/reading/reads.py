@@ -27,14 +27,14 @@ from hedgerow.util.tasks import offload
 _PIECES_A_PAGE = 2048
 _WIDE_PAGE_BYTES = 4 << 30
 _PIECE_BYTES = 40 << 20
-"""Above a segment's usual size, so that only keys and absent columns divide one."""
+"""This is above a segment's usual size, so that a piece is divided only for its keys or for absent columns."""
 _TINY_ROWS = 128
 _TINY_BYTES = 8 << 10
 _MANY_PIECES = 64
 _MOST_JOINED = 64
 _ANSWER_BYTES = 128 << 20
 _SAMPLE_STEP = 1024
-"""A batch of `enrich`, by default."""
+"""`visibly_lacking` tests one row in so many, which is the default size of a batch of `enrich`."""
 
 
 class Piece(NamedTuple):
@@ -212,7 +212,8 @@ async def missing_in(
 
 
 async def _segments(version: Version, start: int, stop: int) -> I64:
-    """The first segments that hold these rows: their numbers, starts and stops, and all their rows."""
+    """The first segments that hold these rows of the scan order: their numbers, the start and stop within each, and how
+    many rows each has."""
     found = [np.zeros((4, 0), np.int64)]
     listed = 0
     async for index, held in leaves(version, lambda each: each.rows.start < stop and start < each.rows.stop):
@@ -257,7 +258,8 @@ def _divided(piece: Piece, ends: I64) -> list[Piece]:
 
 
 def _sorted(numbers: I64) -> tuple[I64, I64 | None]:
-    """The distinct numbers in order, and where each one given is among them unless they were in order."""
+    """The distinct numbers in order, and the place of each given one among them. The places are None if the numbers
+    were in order already."""
     if len(numbers) == 1 or (numbers[1:] > numbers[:-1]).all():
         return numbers, None
     return np.unique(numbers, return_inverse=True)

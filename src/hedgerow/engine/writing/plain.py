@@ -34,7 +34,7 @@ class FirstWrite(NamedTuple):
     target: Version
     order: LandingOrder
     columns: list[str]
-    """As the schema names them."""
+    """The write's columns, as the schema names them."""
 
     async def stage(self, producer: str | None, columns: Columns, claims: Claims) -> Staged:
         attempt, last = self.attempt, self.target.manifest.last
@@ -76,7 +76,8 @@ class FirstWrite(NamedTuple):
 async def begin(
     attempt: Attempt, branch: str, columns: Columns, prefix: str, most_bytes: int
 ) -> FirstWrite | None:
-    """None unless all that is known so far is plain. `prefix` makes the schema's names of these columns."""
+    """Begin on the plain path, or return None if the write is already known not to fit it. The schema's name for each
+    column is `prefix` and its own."""
     (ref, _), engine = attempt.ref(branch), attempt.engine
     if not ref or ref.kind != "branch" or ref.shared or ref.protected or attempt.is_retry:
         return None
@@ -87,6 +88,7 @@ async def begin(
     target, names = await engine.commits.version(ref.head), list(map(prefix.__add__, columns))
     if not target.has_types(names, [encode_type(column.type) for column in columns.values()]):
         return None
-    if target.tail_size() + len(names) >= batch.PRIVATE_TAIL:  # It might have to go into the tree.
+    # The commit's tail might have to go into the tree.
+    if target.tail_size() + len(names) >= batch.PRIVATE_TAIL:
         return None
     return FirstWrite(attempt, branch, parent, target, LandingOrder(attempt, "write"), names)

@@ -33,6 +33,8 @@ def intent_of(
     former_digest: str = "",
     recorded: tuple[str, ...] = (),
 ) -> Intent:
+    """The intent of a request whose data has this digest. Earlier formats hashed the data to `former_digest`, and
+    `recorded` are the facts for the lineage."""
     exact = fingerprint(request, data_digest)
     former = (exact, fingerprint(request, former_digest)) if former_digest else (exact,)
     return Intent(
@@ -50,6 +52,8 @@ def intent_of(
 
 
 async def _filtered_intent(permit: Permit, request: messages.CreateRef | messages.RemoveWhere) -> Intent:
+    """The intent of a request with a filter. Its lists of values are sorted for the hash, since a set has another order
+    in each process."""
     ordered = replace(request, where=await offload(len(request.where), steps.in_order, request.where))
     return replace(intent_of(permit, request), request=fingerprint(ordered, ""))
 
@@ -146,7 +150,11 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
 
 
 def _produced(request: messages.Attach, intake: Intake) -> tuple[str, ...]:
-    """A plain attach's message is no fact: jobs give each write its own, and the lineage would grow like the log."""
+    """The facts that an attach adds to the lineage.
+
+    Only `enrich` records its message there. Other jobs give each write its own, and the lineage would grow like the
+    log.
+    """
     keys = [name for name in intake.columns if name != "id"]
     if request.policy != "fill":
         return (facts.encode(facts.Production(request.producer, keys)),)

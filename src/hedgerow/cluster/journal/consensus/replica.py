@@ -146,9 +146,11 @@ class Replica:
         """How unfit it is to lead. It ranks below those with less, and waits so many more ticks for its turn."""
         self.goal = Goal()
         self.listening_ticks = 0
-        """It asks for no votes until so many have passed, in which later voters than it knows of can speak up."""
+        """The member asks for no votes for so many ticks, in which voters that were added after its journal can speak
+        up."""
         self.floor = BLANK
-        """What is known, from outside its disk, to be committed. With less, it asks for no votes."""
+        """The position that is known, from outside its disk, to be committed. With a shorter journal it asks for no
+        votes."""
         self.high_water = BLANK
         """What its last life had synced, as known from outside its journal, until that changes."""
         self.has_found_a_loss = False
@@ -160,7 +162,7 @@ class Replica:
         self._life = life
         self._witness = witness if witness and witness.vouches_for(standing, chain.tail) else Witness()
         self._seat = self._witness.seat
-        """The last in which this life, or one that the witness vouches for, has synced an opening batch."""
+        """The last seat in which this life, or one that the witness vouches for, has synced an opening batch."""
         self._silence = ELECTION_TIMEOUT_TICKS
         self._voting_ticks = ELECTION_TIMEOUT_TICKS
         self._order, self._order_ticks = Order(), 0
@@ -192,7 +194,7 @@ class Replica:
         return self._seat == self.known_seat(self.me)
 
     def heard_leader(self) -> str | None:
-        """The one that it follows, unless that has begun to fall silent."""
+        """The leader that it follows, unless that has begun to fall silent."""
         return self.leader if self._silence <= _HEARD_TICKS and self.leader != self.me else None
 
     def known_seat(self, name: str) -> Seat:
@@ -281,7 +283,7 @@ class Replica:
         return self._witness
 
     def learn_floor(self, committed: Position) -> None:
-        """Only a member without its seat may have an old disk."""
+        """Note a position that is committed. That matters only to a member without its seat, whose disk may be old."""
         self.floor = BLANK if self.is_voter else max(self.floor, committed)
 
     def learn_store(self, store: str) -> None:
@@ -318,7 +320,7 @@ class Replica:
             self._stand_anew()
 
     def _obeys(self, sender: str, term: int, line: Line) -> bool:
-        """A leader that it does not obey is told why."""
+        """Whether to follow this leader. One that it does not follow is sent a report, which says why."""
         self._hear(sender, line)
         if (sender, term) == self._spurned:
             self.kinship.note_rival(sender)
@@ -449,7 +451,8 @@ class Replica:
         return step
 
     def _send_the_rest(self) -> None:
-        """Before a term ends, so that any member can lead or follow the next."""
+        """Send the followers all that they lack before this term ends, so that any of them can lead or follow the
+        next."""
         if self.leadership:
             self.leadership.hurry()
             letters = self.leadership.letters(self._own_round)
@@ -501,7 +504,8 @@ class Replica:
         self._poll(self.election)
 
     def _stand_anew(self) -> None:
-        """Its reports tell those who follow it, or have voted for it, that they are free."""
+        """Give up leading or standing, and stand again. Its reports tell those who follow it, or have voted for it,
+        that they are free."""
         self._stand_down()
         self._stand()
 
