@@ -28,12 +28,13 @@ from hedgerow.index.slots import ALL, Slots
 from hedgerow.storage.objects import Bytes
 
 _HELD_BEATS, _LONGEST_HOLD_SECONDS = 10, 0.3
-"""That is less than a front waits before it asks another holder."""
+"""Claims are held back for so many rounds, and at most so long. That is less than a front waits before it asks another
+holder."""
 _EARLY_SHARE = 0.6
 """After this much of that time, claims leave with the next round, whose holder then needs no message of its own."""
 _UNSETTLED_SECONDS = 10
 _HELD_BYTES = 512 << 10
-"""For one share."""
+"""Claims are sent at once when so many bytes of them are held back for one share."""
 
 
 class _Held:
@@ -43,7 +44,7 @@ class _Held:
         self.nodes = nodes
         self.claims: list[tuple[str, bytes]] = []
         self.told = Counter[str]()
-        """By the id of each holder, how many of them."""
+        """How many of the claims each holder has been told, by its id."""
         self.size_bytes = 0
 
 
@@ -112,7 +113,7 @@ class Announcer:
 
 
 def _hearers(live: LiveMap, map: Map) -> dict[Slots, list[Node]]:
-    """Those that are still making a share hear of writes too."""
+    """The nodes that are told of each share's claims. That includes those that are still making the share."""
     shares = ARCHIVE, *(it.slots for it in (*map.index, *map.next_index))
     holders = {slots: holders_of(map, slots) for slots in shares}
     return {slots: [live.node(id) for id in ids] for slots, ids in holders.items() if ids}

@@ -31,7 +31,7 @@ class Answerer:
         self._feed, self._shard = feed, shard
         self._loop = asyncio.get_running_loop()
         self._waiting: list[_Message] = []
-        """For the shard to reach them, the oldest first."""
+        """The messages that wait for the shard to read the log far enough, oldest first."""
 
     async def answer(self, asked: Questions) -> Answers:
         self._feed.hear(asked.announced)
@@ -72,7 +72,7 @@ class Answerer:
         return Written(segment.object, claims, asked.upto)
 
     async def _run_rounds(self) -> None:
-        """It runs for just as long as any message waits."""
+        """Answer the waiting messages as the shard reaches them, for as long as any wait."""
         while self._waiting:
             failure, reached, nearest = None, 0, min([it.upto for it in self._waiting])
             try:

@@ -28,7 +28,8 @@ from hedgerow.storage.refs import Refs
 
 _POLL_SECONDS = 2
 _UNSTORED_SEGMENTS = 2048
-"""A holder reads so many from the log without keeping anybody waiting for long."""
+"""The archive's share takes over once its stored runs lack at most so many segments, which a holder quickly reads from
+the log."""
 
 
 class SiftedLog:
@@ -59,7 +60,7 @@ def sources_of(share: Slots, catalog: Catalog, log: Log) -> tuple[Catalog, Log]:
 
 
 async def wait_for_archive(refs: Refs) -> None:
-    """A store that has archived nothing needs no such share."""
+    """Return once the store has archived something. Until then it needs no share for the archive."""
     while True:
         with suppress(Unavailable):
             if await _archived(refs):
@@ -68,7 +69,7 @@ async def wait_for_archive(refs: Refs) -> None:
 
 
 async def take_over(catalog: Catalog) -> None:
-    """Set the key, as soon as any holder could answer from the archive's stored runs."""
+    """Set `ARCHIVE_APART`, as soon as any holder could answer from the archive's stored runs."""
     while True:
         with suppress(Unavailable):
             if (await catalog.refs.get(ARCHIVE_APART))[0]:
@@ -88,7 +89,11 @@ def _for_others(entries: Sequence[Segment | None]) -> list[Segment | None]:
 
 
 def _for_archive(entries: Sequence[Segment | None]) -> list[Segment | None]:
-    """The other objects get new names. So no shard takes a run of the other kind, whose checkpoints would differ."""
+    """The log as the archive's share sees it.
+
+    The other segments' objects get new names there. So this share's checkpoints differ from the others', and no shard
+    takes a run of the other kind.
+    """
     return [
         _without_claims(it, it.object[:-16:-1]) if it and it.producer != records.ARCHIVE_PRODUCER else it
         for it in entries

@@ -6,12 +6,14 @@ from collections.abc import Callable
 from hedgerow.util.tasks import Cache
 
 _BEAT_SECONDS = 1.2e-6
-"""For each announcement that the cluster's holders hear in a second: 43 ms at 3,000 writes and twelve holders."""
+"""The interval grows by this for each announcement that the cluster's holders hear in a second. That is 43 ms at 3,000
+writes and twelve holders."""
 _STAGING_SHARE = 0.25
-"""Of the time that writes take to be stored and logged. Under overload that is long, and a longer beat hardly shows."""
+"""The interval may be this share of the time that writes take to be stored and logged. Under overload that is long, and
+a longer interval hardly shows."""
 _SHORTEST_SECONDS, _LONGEST_SECONDS = 0.003, 0.1
 _CROWD = 16
-"""That share counts only while so many writes are at that stage at once. A few callers would just be slowed."""
+"""`_STAGING_SHARE` applies only while so many writes are being stored at once. A few callers would just be slowed."""
 _SAMPLE_SECONDS = 0.25
 _STALE_SECONDS = 2
 _HALF_LIFE_SECONDS = 0.5
@@ -33,7 +35,8 @@ class Beat:
         self._announced_at.put(object, now, 1)
 
     def note_logged(self, object: str, number: int, now: float) -> bool:
-        """Says whether this process has just written that segment. A merge may ask about any."""
+        """Note a segment's number, and return whether this process has just written it. A merge may ask about any
+        segment."""
         if (announced_at := self._announced_at.get(object)) is None:
             return False
         self._announced_at.discard(object)
@@ -52,5 +55,5 @@ class Beat:
         return True
 
     def seconds(self, now: float) -> float:
-        """0 unless the cluster is busy."""
+        """The interval between rounds, which is 0 unless the cluster is busy."""
         return self._seconds if now - self._noted_at < _STALE_SECONDS else 0

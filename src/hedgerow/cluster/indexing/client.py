@@ -34,7 +34,7 @@ T = TypeVar("T")
 _MAP_SECONDS = 1
 _LACKING_FRESH_SECONDS = 2
 _LACKING_WAIT_SECONDS = 0.5
-"""Long enough for a second holder to be asked."""
+"""How long a caller waits for a new list of lost segments. That is long enough for a second holder to be asked."""
 _APART_FRESH_SECONDS = 5
 _LONGEST_GATHERING_SECONDS = 0.05
 _EVERY_SLOT = np.arange(SLOTS, dtype=np.uint64)
@@ -52,7 +52,7 @@ class _Shares(Index):
         self._now = asyncio.get_running_loop().time
         self._division = self._live.derived(self._follow)
         self._tested: tuple[Share, ...] = ()
-        """For one of `copies`, the holders of them all."""
+        """If this is one of `copies`, the holders of all those copies."""
         self._lacking: set[int] = set()
         self._lacking_asked_at = -math.inf
 
@@ -81,7 +81,11 @@ class _Shares(Index):
         return found
 
     async def rebuild(self) -> None:
-        """Holders that were not tested may have copied what is wrong. They come last, or they could do so again."""
+        """Have the holders compute their shares again from the log.
+
+        Holders that were not tested may have copied what is wrong, so they rebuild too. They come last, or they could
+        copy it again.
+        """
         await self._ask(Division.rebuild)
         map = await self._live.fresh()
         tested = {(it.slots, id) for it in self._tested or self._among(map.index) for id in it.holders}
@@ -120,7 +124,7 @@ class _Shares(Index):
         return await self._ask(lambda it: it.crowd(claims, upto, left_out))
 
     async def _ask(self, question: Callable[[Division], Awaitable[T]]) -> T:
-        """If it fails, the shares may have moved."""
+        """Put a question to the map's shares. If it fails and the shares have moved, ask again."""
         while True:
             division = self._division()
             try:
@@ -166,7 +170,8 @@ class ClusterIndex(_Shares):
         self._announcer.announce(segment, data, self._beat.seconds(now))
 
     async def of_archive(self, refs: Refs, upto: int) -> Index:
-        """See `archive`."""
+        """The index that has the archive's keys up to this segment: the archive's own share once that has taken over,
+        and otherwise this."""
         known, read_at = self._shared
         if not self._is_apart and (upto > known or self._now() > read_at + _APART_FRESH_SECONDS):
             if (await refs.get(ARCHIVE_APART))[0]:

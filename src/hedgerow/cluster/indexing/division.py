@@ -16,7 +16,7 @@ from hedgerow.util.tasks import map_limited, offload
 
 _CROWD_HEDGE_SECONDS = 1.5
 _MOST_GROWTH = 8
-"""Of the usual squeezed matches, when they are unsqueezed."""
+"""About how much larger matches usually get when they are unsqueezed."""
 
 
 class _Portion(NamedTuple):
@@ -64,7 +64,8 @@ class Division:
         return await _join(claims, found)
 
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
-        """Every front sends a part's crowds to the same holder, so that the others stay quick."""
+        """Ask about claims that met a crowd. Every front sends a part's to the same holder, so that the others stay
+        quick."""
 
         async def ask(portion: _Portion) -> tuple[_Portion, Found]:
             part, probe, *_ = portion
@@ -82,7 +83,7 @@ class Division:
         return await _join(claims, [each for step in steps for each in await map_limited(ask, step)])
 
     def _divide(self, claims: Claims, upto: int) -> Iterator[list[_Portion]]:
-        """Steps of bounded size."""
+        """Divide claims among the parts, in steps of bounded size."""
         for start in range(0, len(claims.keys), protocol.PROBE_CLAIMS):
             some = claims.take(slice(start, start + protocol.PROBE_CLAIMS))
             yield [

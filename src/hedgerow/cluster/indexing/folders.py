@@ -21,7 +21,8 @@ _HALF = 8
 _OLD_SPARES = "repair/index"
 """Up to 0.8.0, voters kept copies of small runs there."""
 _ENDING_SECONDS = 3
-"""The index's process has ended by then."""
+"""A node that no longer holds any share waits this long for its index's process to end, and then removes the
+folders."""
 
 
 def path_of(me: Node, history: str, slots: Slots) -> Path:
@@ -33,7 +34,7 @@ def slots_of(folder: str) -> Slots:
 
 
 def runs_in(folder: Path) -> list[tuple[Extent, int]]:
-    """With the size of each."""
+    """The extent and size of each run in a folder."""
     found = []
     for path in own_files.files(folder, run.NAME):
         with suppress(OSError):
@@ -42,7 +43,8 @@ def runs_in(folder: Path) -> list[tuple[Extent, int]]:
 
 
 def prepare(me: Node, history: str, slots: Slots) -> Path:
-    """A new folder starts with links to the node's runs that have any of its slots. A shard tests what it finds."""
+    """A share's folder. A new one starts with hard links to the node's runs that have any of its slots, which the shard
+    tests before it uses them."""
     folder, others = path_of(me, history, slots), _folders(me)
     with suppress(OSError):  # What is not linked is copied.
         folder.mkdir(parents=True)
@@ -75,7 +77,8 @@ def remove(me: Node, but: Collection[Path] = ()) -> None:
 
 
 async def remove_when_unused(live: LiveMap) -> NoReturn:
-    """For another process than the index's, which runs only while the node has a share."""
+    """Remove the index's folders whenever this node has no share. The index's own process cannot, since it then does
+    not run."""
 
     async def clear(_: bool) -> None:
         await asyncio.sleep(_ENDING_SECONDS)

@@ -22,11 +22,12 @@ Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
 ARCHIVE: Slots = 0
-"""In the place of its slots, this names the share that has the archive's keys. It has them in all slots."""
+"""Names the share that has the archive's keys, where a share's slots are expected. That share has its keys in all
+slots."""
 PROBE_CLAIMS = 1 << 16
-"""The most in one probe."""
+"""The most claims in one probe."""
 OVERHEAD_BYTES = 500
-"""Of keeping a segment's claims in memory."""
+"""The memory that it takes to keep a segment's claims, beside the claims themselves."""
 
 
 class Part(NamedTuple):
@@ -37,26 +38,29 @@ class Part(NamedTuple):
 
 
 def archive_shares(shares: Iterable[Share]) -> tuple[Share, ...]:
-    """It goes where slot 0 does. Its first holder is that share's second, which is seldom asked about anything else."""
+    """The archive's share, which has the same holders as slot 0.
+
+    Its first holder is that slot's second, which is seldom asked about anything else.
+    """
     return tuple(Share(ARCHIVE, it.holders[1:] + it.holders[:1]) for it in shares if it.slots & 1)
 
 
 def holders_of(map: Map, share: Slots) -> list[str]:
-    """Those that hold it, and then those that are making it."""
+    """The ids of those that hold a share, and then of those that are making it."""
     if share != ARCHIVE:
         return map.index_holders(share)
     return [*{id: None for it in archive_shares((*map.index, *map.next_index)) for id in it.holders}]
 
 
 def nearest_first(live: LiveMap, part: Part) -> Part:
-    """While the cluster is quiet, a zone that has a whole copy asks that first."""
+    """The order of a part's holders in a quiet cluster: this node's zone first, if that has a copy of every share."""
     is_whole = all(live.me.zone in {live.node(id).zone for id in it.holders} for it in live.map.index)
     zone = live.me.zone if is_whole else None
     return Part(part.slots, tuple(sorted(part.holders, key=lambda node: node.zone != zone)))
 
 
 def words_producer(segment: Segment) -> str | None:
-    """As `squeeze` takes it."""
+    """The producer of a segment's claims as `squeeze` takes it, which is None for ids."""
     return None if segment.claims_ids else segment.producer
 
 
@@ -95,11 +99,13 @@ class Questions(Addressed, array_like=True, gc=False, forbid_unknown_fields=True
     rivals: list[Rivals]
     probes: list[Probe]
     voters_term: int
-    """That of the caller's map. A holder that runs a stale store has the same incarnation, but another log."""
+    """The `voters_term` of the caller's map. A holder that runs a stale store has the same incarnation, but another
+    log."""
     announced: dict[str, bytes]
     """As in an `Announcement`."""
     beat_seconds: float = 0
-    """That of the caller. Questions wait about as long for other fronts' claims, so the holder need not hurry."""
+    """The interval between the caller's rounds. Its questions may wait about as long for other fronts' claims, so the
+    holder need not hurry."""
 
 
 class Crowd(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -114,7 +120,7 @@ class Wanted(Addressed, array_like=True, gc=False, forbid_unknown_fields=True):
 
 
 class Found(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
-    """`Matches`."""
+    """`Matches`, as they travel."""
 
     squeezed: bytes
     twins: bytes
@@ -132,7 +138,7 @@ class Found(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
 
 
 class Answers(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
-    """None is for a question that met a crowd."""
+    """An answer for each question. It is None if the question met a crowd, and must be asked again with `CROWD`."""
 
     rivals: list[list[int] | None]
     probes: list[Found | None]
@@ -161,11 +167,11 @@ ASK = Frequent[Questions, Answers]("index", "ask")
 CROWD = Method[Crowd, Found]("index", "crowd")
 WORK_OUT = Method[Wanted, dict[str, bytes]]("index", "work_out")
 POSITION = Method[None, int | None]("index", "position")
-"""The least among the shares for which it answers."""
+"""How far a node has read the log: the least among the shares for which it answers."""
 HELD = Method[None, dict[Slots, int]]("index", "held")
 """The position in each share, those that it is still making included."""
 IS_MARKED = Method[None, bool]("home", "is_marked")
 """Whether the node's own cluster file gives it `index = true`."""
 CRAMPED = Method[None, list[Slots]]("home", "cramped")
-"""Those of its shares that take too much of its memory."""
+"""The node's shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")

@@ -27,12 +27,12 @@ from hedgerow.index.slots import Slots
 from hedgerow.util.tasks import spawn
 
 _HASTY_BEAT_SECONDS = 0.02
-"""The longest for reads and merges, which may ask many questions in turn."""
+"""Reads and merges wait at most this long for a round, since they may ask many questions in turn."""
 _ROUND_CLAIMS = 4 * protocol.PROBE_CLAIMS
 
 
 class _Round(Waits):
-    """Each request that it serves has waited for its calls."""
+    """The questions of one round. The time of its calls is added to the waits of every request that asked one."""
 
     def __init__(self) -> None:
         self.claims = 0
@@ -143,6 +143,6 @@ class Rounds:
 
 
 def _append(items: list[protocol.Request], item: protocol.Request) -> int:
-    """Returns its place."""
+    """Append an item, and return its position."""
     items.append(item)
     return len(items) - 1

@@ -30,7 +30,8 @@ T = TypeVar("T")
 Asked = TypeVar("Asked", protocol.Questions, protocol.Crowd)
 
 _CALLING_SECONDS = 0.7
-"""Within a round of the warden's."""
+"""How long a holder tries to show that it can call out. The answer must come within one round of the share
+balancer's."""
 
 
 class ShardServer:
@@ -121,9 +122,8 @@ class ShardServer:
         if asked.incarnation != self._incarnation:
             raise Replaced
         if asked.slots == ARCHIVE and ARCHIVE not in self._holdings and ARCHIVE in self._given():
-            self._holdings[ARCHIVE] = self._open(
-                ARCHIVE
-            )  # Another holder has been quicker to see the archive.
+            # Another holder has been quicker to see the archive.
+            self._holdings[ARCHIVE] = self._open(ARCHIVE)
         if asked.slots not in self._holdings:
             raise Unavailable(f"{self._live.me.name} does not hold that share of the index")
         return self._holdings[asked.slots]
@@ -133,7 +133,8 @@ class ShardServer:
             holding.feed.hear(announced.claims)
 
     async def _least(self, position: Callable[[Holding], int]) -> int | None:
-        """Among the shares for which it answers. The archive's is asked nothing until it has taken over."""
+        """The least position among the shares for which this node answers. The archive's counts only once it has taken
+        over."""
         shares = self._live.map.index
         shares += protocol.archive_shares(shares) if self._is_archive_apart else ()
         owed = [self._holdings.get(it.slots) for it in shares if self._live.me.id in it.holders]

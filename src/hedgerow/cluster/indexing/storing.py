@@ -33,18 +33,18 @@ from hedgerow.storage.reserve import Filling
 from hedgerow.util.tasks import map_limited, retry, side_by_side
 
 LEAST_SEGMENTS, LEAST_BYTES = 256, 1 << 20
-"""New runs wait until they have either together. Less is quickly read from the log."""
+"""New runs are stored once they have so many segments or bytes in all. Less is quickly read from the log."""
 _POLL_SECONDS = 0.5
 _RECHECK_SECONDS = 30
-"""Without a new file, it reads the catalog this often."""
+"""While no new run appears, the catalog is read this often."""
 _SLACK_SECONDS = 20
 """Each holder leaves a run to the one before it for this long."""
 _ABANDONED_SECONDS = 60
 _STEP_PARTS = 4
-"""This many are put at once, and listed by one transaction."""
+"""So many parts of a run are put at once, and listed by one transaction."""
 _RETRY_SECONDS = (0.5, 1, 2, 4, 8)
 _REST = 1
-"""After each step of a merged run, which no recovery waits for, it rests this many times as long."""
+"""After each step of storing a merged run, for which no recovery waits, the keeper rests this many times as long."""
 
 logger = logging.getLogger(__name__)
 
@@ -68,7 +68,8 @@ async def store_runs(live: LiveMap, history: str, catalog: Catalog, log: Log) ->
 
 
 class Storer:
-    """It takes either the runs with new segments or the merged ones, so that a large merge delays no new run."""
+    """Stores one share's runs: either those with new segments or the merged ones, so that a large merge delays no new
+    run."""
 
     def __init__(self, catalog: Catalog, log: Log, folder: Path, rank: int, takes_new: bool) -> None:
         self._catalog, self._log, self._folder = catalog, log, folder
@@ -77,7 +78,7 @@ class Storer:
         self._files: dict[tuple[Extent, int], float] = {}
         """Each run's extent and size, and when it was first seen."""
         self._unfinished: dict[StoredRun, float] = {}
-        """Likewise for the records of those that are being stored."""
+        """The records of the runs that are being stored, and when each was first seen."""
 
     async def run(self) -> NoReturn:
         known, recheck_at = set[tuple[Extent, int]](), 0.0
@@ -126,9 +127,11 @@ class Storer:
         return [extent for run, extent in complete.items() if run not in gone]
 
     async def _store(self, run: Run) -> None:
-        """The record comes first, and every later step is guarded by it. So the tests that follow it stay true.
+        """Store a run, if it still agrees with the log.
 
-        A shard that is rebuilt deletes its files, and then all records. A store that goes back loses the record.
+        Its record is made first and guards every later step, so the tests that follow stay true. That holds because a
+        shard that is rebuilt deletes its files and then all records, and a store that goes back in time loses the
+        record.
         """
         record = StoredRun(
             (), run.path.name, run.size_bytes, run.parts.ending, new_seed(), self._catalog.of_archive
@@ -176,7 +179,7 @@ class Storer:
 
 
 def _around(extent: Extent, runs: Collection[StoredRun]) -> list[StoredRun]:
-    """Those that have all its segments, in any of its slots."""
+    """The runs that have all of this extent's segments, in any of its slots."""
     return [
         run
         for run in runs

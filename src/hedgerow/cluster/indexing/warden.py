@@ -20,17 +20,19 @@ from hedgerow.util.tasks import spawn
 
 _ROUND_SECONDS = 1
 _SILENT_ROUNDS = 5
-"""Rounds are counted, and not seconds, so that a pause of the warden's own condemns nobody."""
+"""A holder that is silent for so many rounds is absent. Rounds are counted, and not seconds, so that a pause of this
+process condemns nobody."""
 _URGENT_ROUNDS, _URGENT_SECONDS = 2, 0.25
 """All writes wait for a share whose holders are all silent. So it gets new ones after fewer and quicker rounds."""
 _STUCK_ROUNDS = 30
-"""For an index that gets nowhere on a machine that answers. Its process may be starting."""
+"""A holder whose machine answers is absent once its index has got nowhere for so many rounds. Its process may be
+starting."""
 _STEADY_ROUNDS = 60
 _SIZING_ROUNDS = 60
 _LAG_ROUNDS = 3
 """A holder is whole if it has what the log had this long ago."""
 _START_SECONDS = 20
-"""The other machines may be starting too."""
+"""For this long after it starts, it gives holders more time, since the other machines may be starting too."""
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +43,7 @@ class _Watched:
     positions: dict[Slots, int] = field(default_factory=dict)
     cramped: list[Slots] = field(default_factory=list)
     silent_rounds: int = 0
-    """In which it did not answer, or was stuck and said that it cannot call out."""
+    """The rounds in a row in which it did not answer, or was stuck and said that it cannot call out."""
     stuck_rounds: int = 0
     steady_rounds: int = _STEADY_ROUNDS
     is_given_up: bool = False
@@ -146,7 +148,8 @@ class Warden:
         it.is_given_up &= it.silent_rounds > 0
 
     async def _size(self, node: Node, it: _Watched) -> None:
-        """It may take longer than a round."""
+        """Ask which of a node's shares are too large for it. That may take longer than a round, so nothing waits for
+        it."""
         with suppress(Unavailable):
             it.cramped = await CRAMPED.call(self._peers, node, None)
 

@@ -22,7 +22,7 @@ class Addresses:
         self._heard: dict[str, Sender] = {}
 
     def get(self, id: str) -> Node | None:
-        """None for a machine that is retired, or has not been heard of."""
+        """A member's node. None for a machine that is retired, or has not been heard of."""
         if (node := self._live.nodes.get(id)) and not self._peers.is_suspect(node, "journal"):
             return node
         if id not in self._heard or (not node and self._live.map.machine(id)):
@@ -31,6 +31,6 @@ class Addresses:
         return replace(node or replace(self._live.me, name=id, id=id), host=host, ports=ports_from(port))
 
     def meet(self, sender: Sender) -> bool:
-        """Returns whether to listen to it."""
+        """Note a sender's address, and return whether to listen to it."""
         self._heard[sender.id] = sender
         return self.get(sender.id) is not None

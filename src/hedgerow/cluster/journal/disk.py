@@ -24,7 +24,8 @@ LEAST_BATCH_BYTES = 16 << 20
 _CHECKPOINTS = 3
 _REFRESH_SECONDS = 60
 _REFRESH_BYTES_A_SECOND = 64 << 10
-"""It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
+"""A checkpoint is also written this often, unless that would exceed this rate. Otherwise only a restart would find that
+files have rotted."""
 _INSPECT_TICKS = 10
 _RETRY_SECONDS = 5
 _RETRY_TICKS = round(_RETRY_SECONDS / HEARTBEAT_SECONDS)
@@ -63,7 +64,7 @@ class Disk:
         threading.Thread(target=self._guarded, args=[self._work], name="journal", daemon=True).start()
 
     def write(self, write: Write) -> None:
-        """Call it straight after the turn that gave the write."""
+        """Queue a write. Call this straight after the member's turn that gave it."""
         if self._awaits_files:
             self._awaits_files = False
             self._jobs.put(self._files.require_no_new_ones)
@@ -82,7 +83,7 @@ class Disk:
         self._written_at = self._ticks
 
     def tick(self) -> None:
-        """Call it straight after a turn."""
+        """Begin any checkpoint or repair that is due. Call this straight after the member's turn."""
         self._ticks += 1
         if self._are_files_lost:
             logger.warning("the journal's files were deleted or changed, and are written again")
@@ -122,7 +123,8 @@ class Disk:
         return chain.change_at(applied).voters, chain.ancestry_at(applied)
 
     def _image(self) -> Image:
-        """The loop encodes its pages between other work, and the thread that writes them waits for each."""
+        """The table, for a checkpoint. The loop encodes its pages between other work, and the thread that writes them
+        waits for each."""
         table = self._member.table
         encoded: queue.SimpleQueue[bytes] = queue.SimpleQueue()
 
@@ -169,7 +171,8 @@ class Disk:
             self._loop.call_soon_threadsafe(self._synced, letters)
 
     def _checkpoint(self, standing: Standing, position: Position, batches: list[Batch], image: Image) -> None:
-        """It is given up if its files are deleted under it, or do not fit. Ending the process could cost the quorum."""
+        """Write a checkpoint. It is given up if its files are deleted under it or do not fit, since ending the process
+        could cost the quorum."""
         try:
             generation = self._files.begin_checkpoint(standing, position, batches)
         except FileNotFoundError:
@@ -196,7 +199,8 @@ class Disk:
 
 
 def _with_room(standing: Standing, write: Callable[[], None]) -> None:
-    """A member that is not sound counts for nothing, so it can wait until new files fit. Any other must end at once."""
+    """Write, and wait for room if the member is not sound, since it then counts for nothing. A sound member must end at
+    once."""
     for tries in count():
         try:
             return write()

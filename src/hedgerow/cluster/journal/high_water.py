@@ -18,12 +18,14 @@ from hedgerow.cluster.journal.consensus.messages import Synced, Write
 from hedgerow.storage.syncing import sync_folder
 
 _LOOK_SECONDS = 1
-"""A file that is deleted is made again within this time. Each call in the thread delays a commit."""
+"""If the file is deleted, it is made again within this time. It is not checked at every write, since each call delays a
+commit."""
 
 
 class HighWater:
     def __init__(self, data: str | Path, tail: Position) -> None:
-        """The last life may have ended before it noted `tail`, which this one can acknowledge."""
+        """`tail` is the journal's end. The last process may have ended before it noted that, and this one can
+        acknowledge it."""
         self._path = Path(data, "high-water")
         self._descriptor = -1
         self._tail, self._noted = tail, BLANK
@@ -38,7 +40,8 @@ class HighWater:
         return BLANK
 
     def keep(self, synced: Sequence[Write]) -> None:
-        """Call it before their letters are sent. A member that cannot write this file goes on without it."""
+        """Note how far these writes reach, before their letters are sent. A member that cannot write this file goes on
+        without it."""
         for write in synced:
             if end := write.batches[-1].end if write.batches else write.snapshot and write.snapshot.position:
                 self._tail = end

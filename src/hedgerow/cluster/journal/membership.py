@@ -14,7 +14,8 @@ from hedgerow.cluster.map.record import Map
 from hedgerow.storage.refs import MAP
 
 _READY_SECONDS = 1.0
-"""A leader forgets who is ready at each of its elections. Its callers are spared that."""
+"""A member counts as ready for this long after it was. A leader forgets that at each of its elections, which its
+callers should not see."""
 _HEIR_TICKS = 100
 """A machine that is to take its zone's vote gets this long to start its member."""
 
@@ -25,7 +26,7 @@ class Membership:
         self._live = live
         self._row: Row | None = None
         self._map: Map | None = None
-        """The one in this journal, without its cells."""
+        """The map in this journal, without its cells."""
         self._ready_at: dict[str, float] = {}
 
     def tick(self) -> None:
@@ -49,7 +50,7 @@ class Membership:
                 member.commit({MAP: row[1]}, {MAP: told.encode()}, lambda _: None)
 
     def voting(self) -> Voting:
-        """For the leader."""
+        """What this member, which leads, knows of the others."""
         self._note_the_ready()
         replica, oldest = self._member.replica, monotonic() - _READY_SECONDS
         ready = frozenset(id for id, at in self._ready_at.items() if at > oldest)
@@ -57,7 +58,7 @@ class Membership:
         return Voting(voters, frozenset(replica.goal.wanted) or voters, ready)
 
     def lead(self, last: Lead | None) -> Lead:
-        """For the leader, and a caller that has had `last` from an earlier one."""
+        """Which journal this member leads, for a caller that had `last` from an earlier leader."""
         chain, position = self._member.replica.chain, self._member.applied
         map = Map.decode(row[0]) if (row := self._member.table.get(MAP)) else None
         return Lead(

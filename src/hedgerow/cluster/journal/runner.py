@@ -36,7 +36,7 @@ from hedgerow.storage.syncing import require_anchor
 from hedgerow.util.tasks import spawn
 
 KEPT_BYTES = 32 << 20
-"""Of committed batches, in memory. A member that is further behind gets a snapshot."""
+"""How much of the committed batches a member keeps in memory. A follower that is further behind gets a snapshot."""
 _SECOND_TICKS = 10
 _GREETED = 4
 """How many of the other followers a follower calls each second."""
@@ -47,7 +47,8 @@ P = ParamSpec("P")
 
 
 def _fatal(step: Callable[P, None]) -> Callable[P, None]:
-    """A member that raises may be half way through a change. Only its files are known to be right."""
+    """End the process if this step raises. The member may be half way through a change, and only its files are known to
+    be right."""
 
     @wraps(step)
     def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
@@ -92,7 +93,7 @@ class Runner:
         self._elected = self._loop.time()
         self.beat, self.member.rests = Beat(), self._rest
         self._encoded: tuple[Message | None, bytes] = None, b""
-        """The last letter. Most followers get the same."""
+        """The last message, with its encoding. Most followers get the same."""
         self._greeted: dict[str, float] = {}
         """When each other member was last called."""
         peers.on_suspicion.append(self._suspect)
@@ -116,7 +117,7 @@ class Runner:
             self._receive(sender.id, message)
 
     def leader(self) -> Node | None:
-        """The one that this member follows."""
+        """The leader that this member follows."""
         return self._addresses.get(self.member.replica.leader or "")
 
     def allow(self, order: Order) -> None:
@@ -248,7 +249,8 @@ class Runner:
                 await asyncio.sleep(HEARTBEAT_SECONDS)
 
     def _look_for_the_silent(self) -> None:
-        """At each tick of the first second, and then once a second."""
+        """Test whether silent members have ended: at each tick of their first second of silence, and then once a
+        second."""
 
         async def look(leadership: Leadership, node: Node, ticks: int) -> None:
             if await has_ended(node, ticks * HEARTBEAT_SECONDS):
@@ -271,9 +273,10 @@ class Runner:
             logger.warning("waiting for %s", reason)
 
     def _greet(self) -> None:
-        """Letters get no answers, so they would neither keep a connection ready nor show that it is dead.
+        """Call the other members, to keep the connections ready and to find dead ones. Messages get no answers, so they
+        do neither.
 
-        Those between followers are needed only for an election, so they take turns.
+        Connections between followers are needed only for an election, so those are called in turns.
         """
         replica, now = self.member.replica, self._loop.time()
         nodes = self._answering({*replica.voters, *replica.goal.wanted})

@@ -20,12 +20,12 @@ from hedgerow.util.tasks import abandon, spawn
 _NAME_BYTES = 8
 _PAGES_AT_ONCE = 16
 _REST_SECONDS = 0.5
-"""After a transfer, the member's earlier requests for one are still arriving."""
+"""No new transfer begins for this long after one, since the member's earlier requests for it are still arriving."""
 
 _PAGE = Method[tuple[bytes, Rows], None]("journal", "page")
 """The transfer's name, and some of its rows."""
 _SNAPSHOT = Method[tuple[bytes, int, str, Snapshot], None]("journal", "snapshot")
-"""Its name, how many rows it had, and their sender."""
+"""Ends a transfer, with its name, how many rows it had, and their sender."""
 
 logger = logging.getLogger(__name__)
 

@@ -13,7 +13,8 @@ _MOST_BYTES = 1024
 
 
 def witness_environment() -> dict[str, str]:
-    """Make the place. Only one process at a time may start with this variable."""
+    """Make the memory for a witness, and return the variable that leads to it. Only one process at a time may start
+    with that."""
     return {_VARIABLE: f"/proc/{os.getpid()}/fd/{memory_file('hedgerow-witness', _MOST_BYTES)}"}
 
 

@@ -71,7 +71,11 @@ def covers(map: Map, zones: Mapping[str, str], holders: Mapping[str, Held]) -> b
 
 
 def _spare_failures(sound: Mapping[str, Collection[Held]], zones: Mapping[str, str]) -> int:
-    """Each k counts apart, and each zone and number once. It may be too low where either repeats, never too high."""
+    """How many zones can fail and leave the object readable, or -1 if it is not readable now.
+
+    Each k counts apart, and each zone and fragment's number once. The result may be too low where either repeats, but
+    never too high.
+    """
     if len(held := {it for fragments in sound.values() for it in fragments}) > 1:
         ks, holders = {k for k, _ in held}, [zones[id] for id, fragments in sound.items() for _ in fragments]
         if len(ks) == 1 and len(held) == len(holders) == len(set(holders)):  # As a put leaves them.

@@ -40,7 +40,7 @@ class MemorySource:
 
 
 class LiveMap:
-    """Any thread may read it. One event loop does all else."""
+    """A process's current map. Any thread may read it, and one event loop does all else."""
 
     def __init__(self, cluster: Cluster, me: Node, map: Map, source: Source) -> None:
         self.source = source
@@ -56,14 +56,14 @@ class LiveMap:
         return self._all.get(self._me.id, self._me)
 
     def node(self, id: str) -> Node:
-        """It may be retired."""
+        """The node with this id, which may be retired."""
         return self._all[id]
 
     def voters(self) -> list[Node]:
         return [self._all[id] for id in self.map.voters]
 
     def active(self) -> list[Node]:
-        """Those that may be given work."""
+        """The nodes that may be given work."""
         return self._active
 
     def derived(self, make: Callable[[Map], T]) -> Callable[[], T]:
@@ -89,33 +89,35 @@ class LiveMap:
                 listener(map)
 
     async def newer(self, version: int) -> Map:
-        """A map with later voters is newer, whatever its version."""
+        """Wait for a map after this version. One with later voters is newer, whatever its version."""
         term = self.map.voters_term
         while self.map.age <= (term, version):
             await self._changed.wait()
         return self.map
 
     async def fresh(self) -> Map:
-        """No change that was stored before this call is missing from it."""
+        """Read the map. The result has every change that was stored before this call."""
         self.offer(await self.source.read(self.map))
         return self.map
 
     async def at_least(self, version: int, voters_term: int | None = None) -> Map:
-        """For a version that another process has seen."""
+        """A map of this version or later, which another process has seen."""
         age = self.map.voters_term if voters_term is None else voters_term, version
         if self.map.age < age and (await self.fresh()).age < age:
             raise Unavailable(f"the journal does not have version {version} of the cluster's map")
         return self.map
 
     async def confirm(self, voters_term: int) -> None:
-        """Before answering from memory, for a caller that has seen these voters. This process may run a stale store."""
+        """Prove that the journal has these voters, which a caller has seen. Call this before answering from memory,
+        since this process may run a stale store."""
         if voters_term > self._confirmed_term:
             await self.at_least(0, voters_term)
             await self.fresh()  # Only a journal that has them answers now.
             self._confirmed_term = max(self._confirmed_term, voters_term)
 
     async def commit(self, new: Map) -> bool:
-        """False if another change came first. After `Unavailable`, it may have been stored."""
+        """Store the next map. Returns False if another change came first. After `Unavailable`, it may have been
+        stored."""
         if is_stored := await self.source.swap(new):
             self.offer(new)
         return is_stored
@@ -154,7 +156,8 @@ class LiveMap:
             await self._changed.wait()
 
     def _adopt(self, map: Map) -> None:
-        """The map is set last, so that a thread finds a node for each id in the one that it has read."""
+        """Take a map. `self.map` is set last, so that another thread finds a node for each id in the map that it has
+        read."""
         self._seeds = by_id(self._entries, map, self._me) | {self._me.id: self._me}
         self._all = {it.id: self._node(map, it) for it in map.machines}
         self.nodes = {it.id: self._all[it.id] for it in map.machines if it.state != "retired"}

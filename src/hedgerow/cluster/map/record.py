@@ -52,7 +52,7 @@ class _Versioned(msgspec.Struct):
 
 class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id: str
-    """Never used again, unlike its name and address."""
+    """No other machine ever gets this id, though one may get its name and address."""
     name: str
     host: str
     port: int
@@ -99,7 +99,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     machines: tuple[str, ...]
     """The ids of all that may take its puts."""
     width: int
-    """Of a row."""
+    """How many machines each row has."""
     cells: bytes
     """Row after row, each machine as its index in `machines`, in two bytes, little-endian."""
 
@@ -111,7 +111,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def fitting_k(self) -> int:
-        """It is less than `k` while dead machines leave the rows too short."""
+        """The most pieces that the rows have room for. It is less than `k` while dead machines leave them too short."""
         return max(min(self.k, self.width - self.f), 1)
 
     def table(self) -> "NDArray[np.uint16]":
@@ -146,9 +146,9 @@ class Loss(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Published objects that nobody can supply."""
 
     names: tuple[str, ...] = ()
-    """The first of them. Every node reads the map often, so it must stay small."""
+    """The first few names. Every node reads the map often, so it must stay small."""
     digest: bytes = b""
-    """Of all their names."""
+    """A digest of all the names."""
 
     @classmethod
     def of(cls, names: Iterable[str]) -> Self:
@@ -165,15 +165,15 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     voters: tuple[str, ...]
     """The ids of those that vote in the journal. Its leader brings them to `wanted_voters`, and notes each step."""
     index: tuple[Share, ...]
-    """Together they have each slot once. Their holders are the ones to ask."""
+    """The shares that answer questions. Together they have each slot once."""
     layouts: tuple[Layout, ...]
     """Puts use the last. There are older ones during a move: several, if a change came in the middle of it."""
     watermark: int = 0
     """During a move, every object of an epoch below this is covered in the last layout."""
     origin: str = ""
-    """It is drawn when the first map is stored. The versions of two origins say nothing of each other."""
+    """A random id, drawn when the first map is stored. The versions of two origins say nothing of each other."""
     voters_term: int = 0
-    """That of the journal's last change of voters. No journal that lacks it may lead."""
+    """The term of the journal's last change of voters. No journal that lacks it may lead."""
     next_index: tuple[Share, ...] = ()
     """The copies that are being made, perhaps for a new division of the slots."""
     passed_over: tuple[str, ...] = ()
@@ -194,7 +194,8 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def age(self) -> tuple[int, int]:
-        """Of two maps, the later has the greater. Past voters that have started a stale store count versions too."""
+        """Of two maps, the later has the greater age. The version alone would not do, since past voters that have
+        started a stale store count versions too."""
         return self.voters_term, self.version
 
     def follows(self, known: "Map") -> bool:
@@ -208,7 +209,7 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return next((it for it in self.machines if it.id == id), None)
 
     def named(self, name: str) -> Machine | None:
-        """Among those that are not retired."""
+        """The machine of this name, among those that are not retired."""
         return next((it for it in self.machines if it.name == name and it.state != "retired"), None)
 
     @property
@@ -217,7 +218,7 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def f(self) -> int:
-        """What is promised for every object. So it rises when a move ends, and falls when one begins."""
+        """How many zones every object can lose. So it rises when a move ends, and falls when one begins."""
         return min(layout.f for layout in self.layouts)
 
     def layouts_of(self, epoch: int) -> tuple[Layout, ...]:
@@ -225,13 +226,13 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.layouts[-1:] if epoch < self.watermark else self.layouts
 
     def zones(self) -> dict[str, str]:
-        """By id, for each machine that may hold something."""
+        """The zone of each machine that may hold something, by id."""
         return {
             it.id: it.zone for it in self.machines if it.storage and it.state not in ("joining", "retired")
         }
 
     def witnesses(self) -> list[Machine]:
-        """Without the word of each of these, no object is absent."""
+        """The machines that may have last copies. No object counts as absent until each of them has said so."""
         return [it for it in self.machines if it.may_have_last_copies]
 
     def wanted_voters(self) -> tuple[str, ...]:

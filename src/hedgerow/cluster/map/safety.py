@@ -9,7 +9,7 @@ from hedgerow.storage.coding import isal
 
 
 class Condition(NamedTuple):
-    """Of one machine. By default it is silent."""
+    """The state of one machine. The default is that of a silent one."""
 
     holds: bool = False
     """Whether its objects can be read, and it has lost none as far as it knows."""

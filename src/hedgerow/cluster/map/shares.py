@@ -12,7 +12,7 @@ Shares: TypeAlias = tuple[Share, ...]
 COPIES = 3
 INDEX_SLOTS = 32
 _USUAL_SHARES = 5
-"""Every write calls all holders, so there are more only where memory is short."""
+"""The index has more shares than this only where memory is short, since every write calls all holders."""
 
 
 class Fitness(NamedTuple):
@@ -20,13 +20,13 @@ class Fitness(NamedTuple):
     """The ids of the machines whose cluster files ask for the index."""
     absent: Collection[str] = ()
     unsteady: Collection[str] = ()
-    """They are absent, or lately were."""
+    """The machines that are absent, or lately were."""
     is_cramped: bool = False
     """Whether a share has outgrown its part of a holder's memory."""
 
 
 def planned(map: Map, fitness: Fitness) -> Shares:
-    """Holders stay, unless they are unsteady or another machine is clearly better."""
+    """The shares as they should be. Holders stay, unless they are unsteady or another machine is clearly better."""
     fit = [it for it in map.machines if it.state == "active" and (it.storage or it.id in fitness.marked)]
     fit.sort(key=lambda it: it.id in map.voters)
     zones = {it.id: it.zone for it in fit if it.id not in fitness.absent}

@@ -50,7 +50,7 @@ class StoredMap:
         self._refs = refs
 
     async def read(self, known: Map) -> Map:
-        """It is `known` if none has been stored."""
+        """The stored map, or `known` if none has been stored that follows it."""
         keys: list[str] = []
         while True:
             entry, *entries = await self._refs.get(MAP, *keys)

@@ -61,7 +61,8 @@ STORING_SECONDS = 10
 """A deletion waits this long for copies that repair is storing. If they come later, they are garbage again."""
 _JOINED_BYTES = 64 << 10
 MOST_VANISHED = 1000
-"""Of more copies than this, a sample shows whether others have them."""
+"""At most so many vanished copies are noted for repair. Beyond that, they are a sample, which shows whether others have
+them."""
 
 
 class Disk:
@@ -102,7 +103,7 @@ class Disk:
         return self._free_share
 
     def is_hung(self) -> bool:
-        """As far as this process has tried. The keeper's scrub tries every copy."""
+        """Whether a read of this process hangs. The keeper's scrub tries every copy."""
         return self.objects.longest_read_seconds() > PATIENCE_SECONDS
 
     def missed(self, found: Mapping[str, Sequence[str]]) -> set[str] | None:
@@ -151,7 +152,8 @@ class Disk:
             sync_folder(self.notes)  # Or a torn log of this release might be adopted after a power cut.
 
     def want_torn(self, names: list[str]) -> None:
-        """For the keeper. They count as missing at once, since the node may be whole before its next report."""
+        """Note copies that the keeper found torn. They count as missing at once, since the node may be whole before its
+        next report."""
         for name in names:
             self.want(name)
         self.sync_wanted()
@@ -159,7 +161,10 @@ class Disk:
         self.report(msgspec.structs.replace(progress, missing=progress.missing + len(names)))
 
     def want_vanished(self) -> None:
-        """Call it before the catalog is given up. Nothing else knows of a copy that no other node offers."""
+        """Note for repair the copies that the catalog has and the disk lacks.
+
+        Call this before the catalog is given up, since nothing else knows of a copy that no other node offers.
+        """
         room = MOST_VANISHED
         with suppress(Unavailable, OSError), reading(self.catalog) as catalog:
             for epoch in catalog.numbers():
@@ -214,7 +219,10 @@ class Disk:
         return self._deletions.of(epoch)
 
     async def forget_deletions_of_other_histories(self) -> bool:
-        """A restore brings names back, and starts a history. True if any were forgotten, and with them the catalog."""
+        """Forget the deleted names if the store has begun a new history, as a restore does, which brings names back.
+
+        Returns True if any were forgotten, and with them the catalog.
+        """
         histories = {mark.history for mark in marks.parse(await self.objects.marks())}
         path, known = self.notes / "histories", set[str]()
         with suppress(FileNotFoundError):

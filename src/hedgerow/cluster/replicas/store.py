@@ -47,7 +47,7 @@ VERIFY_BATCH = 256
 _MOST_VERIFIED = 4096
 _VERIFY_SECONDS = 1.0
 _VERIFIED_AT_ONCE = 3
-"""Batches. The disks read some while this process judges another."""
+"""So many batches are verified at once, so that the disks read some while this process judges another."""
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -121,21 +121,26 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             await self._delete(DELETE, names[start : start + DELETE_BATCH])
 
     async def marks(self) -> list[str]:
-        """A disk with no mark at all may be new. It speaks for nothing that its node had before."""
+        """The marks on all disks. A disk with no mark at all may be new, so it says nothing about what its node had
+        before."""
         placement, replies = await self._ask_most(MARKS, None)
         if len(replies) < len(placement.nodes):
             replies = {node: listed for node, listed in replies.items() if listed.found}
         return _union(placement, replies)
 
     async def put_mark(self, name: str) -> None:
-        """Marks go to every machine, so that each disk says whose it is. The next stamp does for repair."""
+        """Store a mark on every machine, so that each disk says whose it is. One that misses it needs no repair, since
+        it gets the next."""
         await self._ask_most(PUT_MARK, name)
 
     async def delete_marks(self, names: Sequence[str]) -> None:
         await self._delete(DELETE_MARKS, names)
 
     async def _delete(self, method: Method[Deletion, int], names: Sequence[str]) -> None:
-        """A process of a stale store may have heard of the true map. It ends as soon as it asks the true journal."""
+        """Delete on every machine, once the journal has confirmed the voters.
+
+        A process of a stale store may have heard of the true map. It ends as soon as it asks the true journal.
+        """
         await self._peers.live.confirm(term := self._peers.live.map.voters_term)
         await self._ask_all(method, Deletion(term, list(names)), int)
 
@@ -162,9 +167,8 @@ class ReplicatedObjects(Local, Choosing, Gathering):
                 await verify_next()
 
         if left:
-            await (
-                verify_next()
-            )  # It shows which machines are away, so that the others need not wait for them.
+            # The first batch shows which machines are away, so that the others need not wait for them.
+            await verify_next()
             await map_limited(verify_rest, range(_VERIFIED_AT_ONCE * bool(left)))
         return {name: found[name] for name in names}
 
@@ -200,7 +204,11 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         return self._misses
 
     async def _list(self, method: Method[R, Listed[N]], request: R) -> list[N]:
-        """During a move, an object may leave a machine that has yet to look for one that has looked already."""
+        """List from every machine.
+
+        During a move this lists twice, since an object may leave a machine that has yet to look for one that has looked
+        already.
+        """
         is_fresh = False
         with suppress(Unavailable):  # A put may be on newcomers alone.
             is_fresh = bool(await self._peers.live.fresh())
@@ -215,7 +223,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def _ask_all(
         self, method: Method[R, T], request: R, since_of: Callable[[T], int] = lambda _: 0
     ) -> tuple[Placement, dict[str, T]]:
-        """It asks again if a holder knows of a newer layout, which may have more machines."""
+        """Ask every machine, and again if one knows of a newer layout, which may have more machines."""
         while True:
             placement = self._placement()
             if not (replies := await self._stragglers.each(method, placement.nodes, request)):
@@ -241,7 +249,10 @@ def _both(one: list[N], other: list[N]) -> list[N]:
 
 
 def _union(placement: Placement, replies: Mapping[str, Listed[N]]) -> list[N]:
-    """A machine that has not caught up may have lost what it acknowledged. Then only all together are sure."""
+    """All that the machines listed. It is `Partial` unless they all answered, or those that are whole meet every put.
+
+    A machine that has not caught up may have lost what it acknowledged.
+    """
     found = sorted(set[N]().union(*(listed.found for listed in replies.values())))
     whole = {
         id for id, listed in replies.items() if listed.is_whole and listed.since <= placement.map.version

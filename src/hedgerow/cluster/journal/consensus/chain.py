@@ -35,7 +35,7 @@ Voters: TypeAlias = tuple[str, ...]
 
 class Change(NamedTuple):
     since: Position
-    """Of the batch that brought the voters, or of a later checkpoint."""
+    """The end of the batch that brought the voters, or the position of a later checkpoint."""
     voters: Voters
     lineage: Lineage = ()
 
@@ -43,7 +43,7 @@ class Change(NamedTuple):
 class Term(NamedTuple):
     number: int
     life: int
-    """That of its leader. Another history may have a term of the same number."""
+    """The life of its leader. Another history may have a term of the same number."""
     after: Position
     """Where the term before it ended."""
     followers: Voters = ()
@@ -66,9 +66,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkno
     body: bytes
     """The changes of its transactions. A term's opening batch has none."""
     voters: Voters = ()
-    """Those from this batch on, if they change. Only an opening batch has any."""
+    """The voters from this batch on, if they change. Only an opening batch has any."""
     life: int = 0
-    """In an opening batch, that of the leader."""
+    """In an opening batch, the leader's life."""
     lineage: Lineage = ()
     """With `voters`, the steps that have led to them."""
     followers: Voters = ()
@@ -109,7 +109,7 @@ class Chain:
 
     @property
     def voters(self) -> Voters:
-        """The latest, committed or not."""
+        """The latest voters, committed or not."""
         return self._changes[-1].voters
 
     def change_at(self, position: Position) -> Change:
@@ -122,7 +122,7 @@ class Chain:
         return Ancestry(self.change_at(position).lineage, tuple(terms[-KEPT_TERMS:]))
 
     def life_at(self, position: Position) -> int:
-        """That of the leader of this journal's term of that number, or 0."""
+        """The life that led this journal's term with the position's number, or 0."""
         at = bisect_left(self._terms, (position.term,))
         return next((it.life for it in self._terms[at : at + 1] if it.number == position.term), 0)
 

@@ -9,7 +9,7 @@ from hedgerow.cluster.journal.consensus.quorum import Quorum
 
 _REPORT_TICKS = 5
 _TURN_TICKS = 2
-"""What a candidate leaves to each better one, which may have stood a tick later."""
+"""A candidate waits so many ticks for each better one, which may have stood a tick later."""
 _LATER = "a later journal than this, since the voters have changed"
 
 
@@ -21,7 +21,7 @@ class Order(NamedTuple):
     salvage: bool = False
     """Whether to go on though the sound journals are a minority, which may lose acknowledged batches."""
     voters: Voters = ()
-    """Those among whom to salvage. The best journal that is left may name others, which are gone."""
+    """The members among whom to salvage. The best journal that is left may name others, which are gone."""
 
 
 def are_foreign(store: str, other: str) -> bool:
@@ -29,7 +29,7 @@ def are_foreign(store: str, other: str) -> bool:
 
 
 def _rank(report: Report) -> tuple[int, tuple[bool, Position], int]:
-    """Equals draw lots, which are the same to all who hear them, and new in each term."""
+    """A candidate's rank. Equals draw lots, which are the same to all who hear them, and new in each term."""
     return -report.handicap, report.worth, hash((report.life, report.promise))
 
 
@@ -47,18 +47,18 @@ class Election:
         self.newcomer = newcomer
         """For a sitting leader, the member for whose sake it wants a new term."""
         self.leaving: Seats = {}
-        """Or the seats that it wants to vacate, or to mark as away."""
+        """For a sitting leader, the seats that it wants to vacate, or to mark as away."""
         self.step: Voters | None = None
-        """Or the voters that it wants next."""
+        """For a sitting leader, the voters that it wants next."""
         self.followers: Voters = ()
-        """With `step`. See `Term`."""
+        """With `step`, the members that have synced the present term's opening batch. See `Term`."""
         self.asked = [name for name in dict.fromkeys([*voters, newcomer or me]) if name != me]
         self.reports: dict[str, Report] = {}
-        """Once the votes are asked, they no longer change."""
+        """Each member's report. Once the votes are asked, these no longer change."""
         self.standings: dict[str, Standing] = {}
-        """As each was reported, before it was weighed."""
+        """Each member's standing as it was reported, before its report was weighed."""
         self.term = 0
-        """Set when the votes are asked."""
+        """The term for which it stands. It is 0 until the votes are asked."""
         self.voted: set[str] = set()
         self.refused: set[str] = set()
         self.ticks = 0
@@ -77,7 +77,8 @@ class Election:
             self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
 
     def hear(self, sender: str, report: Report, standing: Standing | None = None) -> None:
-        """One that is not asked has no say, but may prove that the candidate's voters are of the past."""
+        """Note a report. A member that was not asked has no say, but may prove that the candidate's voters are of the
+        past."""
         if self.term:
             return
         if sender == self._me or sender in self.asked:
@@ -97,7 +98,8 @@ class Election:
         return max(report.promise for report in self.reports.values())
 
     def seats(self) -> Seats:
-        """Those of the new term. Every life that has reported gets one, and one that is leaving goes a step."""
+        """The seats of the new term. Every life that has reported gets one, and a seat that is `leaving` becomes
+        vacant, or then away."""
         seats, seated = self._latest_seats(), self._seated()
         for name, seat in self.leaving.items():
             if seats[name] == seat and name not in self.reports:
@@ -199,7 +201,8 @@ class Election:
         return [name for name in self._voters if name not in skipped]
 
     def _away(self) -> set[str]:
-        """Those that are away by the candidate's word, unless a sound voter that is not knows of a later seat."""
+        """The voters that the candidate has marked as away, except any for which a sound voter that is not away knows
+        of a later seat."""
         sound = self._sound() if self._me in self.reports else set()
         if not self._is_enough(sound):
             return set()

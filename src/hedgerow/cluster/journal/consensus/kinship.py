@@ -27,7 +27,8 @@ class Kinship:
         self.voters_term = 0
         """The voters changed in this term, as the member's node knows from outside the journal."""
         self.rumoured_term = 0
-        """The same, of other nodes. It has no ancestry to check, so it decides votes, and deposes no leader."""
+        """`voters_term`, as other nodes know it. It has no ancestry to check, so it decides votes, and deposes no
+        leader."""
         self.inherited: Callable[[Position], int] = lambda _: 0
         """The term of the last change of voters up to a position that 0.7.0 wrote."""
         self.rivals: dict[str, int] = {}
@@ -53,11 +54,11 @@ class Kinship:
         return Line(self._store(), steps, () if known == steps else known, self.voters_term, self.stale)
 
     def last_term(self) -> int:
-        """That of the last step of which it has heard in any way."""
+        """The term of the last change of voters of which this member has heard in any way."""
         return max(self._known(self._store())[-1].term, self.voters_term, self.rumoured_term)
 
     def hear(self, sender: str, line: Line) -> bool:
-        """Returns False if each side has committed a step that the other lacks."""
+        """Learn from another member's descent. Returns False if each side has committed a step that the other lacks."""
         self.stale |= line.stale
         theirs, ours = line.known or line.steps, self._known(line.store)
         if covers(theirs, ours):
@@ -111,7 +112,11 @@ class Kinship:
         return None if is_sound else "set aside"
 
     def _find_out_if_stale(self, snapshot: Snapshot) -> bool:
-        """Lacking a change of voters does not show it: most of them may have gone back, and then made that change."""
+        """Whether this journal's history is known to be stale.
+
+        That it lacks a change of voters does not show it: most of them may have gone back in time, and then made that
+        change.
+        """
         chain = self._chain()
         terms = {it[:2] for it in chain.ancestry_at(chain.committed).terms}
         own_terms = terms.difference(it[:2] for it in snapshot.ancestry.terms)

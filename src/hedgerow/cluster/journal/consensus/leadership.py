@@ -33,7 +33,7 @@ SPARE_PROMPT = 1
 class _Progress:
     sent: Position
     settled: Position
-    """Where the window begins."""
+    """How far it has acknowledged. The window of `_WINDOW_BYTES` begins here."""
     stored: Position = BLANK
     round: int = 0
     """Only what a voter says counts towards `stored` and `round`."""
@@ -69,7 +69,8 @@ class Leadership:
         """The tail at the last tick, and the voters that have synced it since, in order."""
 
     def teach(self, names: Set[str]) -> None:
-        """Those of them that are no voters get the committed batches, and count for nothing."""
+        """Make learners of those of these members that are no voters. They get the committed batches, and count for
+        nothing."""
         start = self._chain.committed
         self._learners = {
             name: self._learners.get(name) or _Progress(start, start)
@@ -120,7 +121,7 @@ class Leadership:
             progress.is_due = True
 
     def silences(self) -> dict[str, int]:
-        """In ticks, of the other voters that have a seat."""
+        """For how many ticks each other voter that has a seat has been silent."""
         return {
             name: it.silence for name, it in self._others.items() if self._seats.get(name, NO_SEAT).life > 0
         }
@@ -188,7 +189,8 @@ class Leadership:
             if not (progress.is_due or name in self._prompt or self._is_far_behind(progress)):
                 continue
             after = progress.sent if progress.sent in chain else chain.committed
-            # One that alone had the batch which removes it could neither lead nor vote for another.
+            # A learner gets only what is committed. If it alone had the batch that removes it, it could neither lead
+            # nor vote for another.
             end = chain.tail if name in self._others else chain.committed
             has_room = self._has_room(progress)
             if not (append := appends.get((after, end, has_room))):

@@ -31,11 +31,11 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknow
 
     store: str = ""
     steps: Lineage = UNCHANGED
-    """Those in its journal, committed or not."""
+    """The steps in its journal, committed or not."""
     known: Lineage = ()
-    """The latest that it knows to be committed anywhere, if they are others."""
+    """The latest steps that it knows to be committed anywhere, if they differ from `steps`."""
     voters_term: int = 0
-    """That of the last change of which its node knows."""
+    """The term of the last change of voters of which its node knows."""
     stale: frozenset[tuple[int, int]] = frozenset()
     """The first term, and its leader's life, of each history that some member has found to be stale."""
 

@@ -33,7 +33,7 @@ class Saved(NamedTuple):
     standing: Standing
     rows: Rows
     chain: Chain
-    """Its base is the position of `rows`."""
+    """The batches after `rows`, whose position is the chain's base."""
 
 
 @dataclass(slots=True)
@@ -64,12 +64,12 @@ class Member:
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None
         self.rests: Callable[[int], bool] = lambda _: False
-        """Called as a batch or a round of reads leaves, with how many calls wait. It gives `is_resting`."""
+        """Called as a batch or a round of reads leaves, with how many calls wait. Its result becomes `is_resting`."""
         self.is_resting = False
         """Calls gather until whoever runs the member clears this."""
         self._verdicts: list[tuple[Answer, object]] = []
         self._calls = 0
-        """Those that `_verdicts` answer."""
+        """How many calls `_verdicts` answer."""
         self._deferred: list[Callable[[], None]] = []
         self._flights: deque[_Flight] = deque()
         self._new_reads = _Reads()
@@ -88,7 +88,7 @@ class Member:
         self.tell(answer, self.decide(guards, changes))
 
     def decide(self, guards: Mapping[str, Guard], changes: Changes) -> int | None:
-        """The revision or None, which only `tell` may pass on."""
+        """Decide a transaction: its revision, or None if a guard fails. Only `tell` may pass that on to a caller."""
         assert self._uncommitted
         return self._uncommitted.decide(guards, changes)
 
@@ -98,7 +98,8 @@ class Member:
         self._calls += calls
 
     def decided(self, key: str) -> bytes | None:
-        """The value that the next transaction would find. It may never be committed, but then neither is that."""
+        """The value that the next transaction would find. It may never be committed, but then neither is that
+        transaction."""
         assert self._uncommitted
         return self._uncommitted.value(key)
 
@@ -122,7 +123,8 @@ class Member:
         return rows
 
     def map_at(self, position: Position) -> bytes | None:
-        """The cluster's map. A member that starts may not know that its last batches were committed."""
+        """The cluster's map as of a position, applied or not. A member that starts may not know that its last batches
+        were committed."""
         later = KeyMap({})
         for batch in self.replica.chain.between(self.applied, position):
             later.apply(batch)
@@ -185,7 +187,8 @@ class Member:
         self.replica.learn_store(store_id(self.table))
 
     def _launch(self, uncommitted: Uncommitted) -> bool:
-        """Whether anything left."""
+        """Begin a round for the waiting reads, and propose a batch of the waiting transactions. Returns whether it did
+        either."""
         replica, round_ = self.replica, 0
         if self._new_reads.waiting and len(self._reads) < MAX_BATCHES_IN_FLIGHT:
             reads, self._new_reads = self._new_reads, _Reads()

@@ -29,12 +29,13 @@ class Seat(NamedTuple):
 
 NO_SEAT = Seat(0, 0)
 VACANT, AWAY = -2, -1
-"""In place of a life. A seat is first made vacant, and marked as away once that is committed.
+"""These stand in a seat in place of a life. A seat is first made vacant, and marked as away once that is committed.
 
 The mark keeps the vacancy's term, so it counts before the vacancy, and never before a seat that was given since.
 """
 Seats: TypeAlias = dict[str, Seat]
-"""By member. It is never changed in place. One that has left stays in it, so that no older seat can come back."""
+"""Each member's seat. The dict is never changed in place. A member that has left stays in it, so that no older seat can
+come back."""
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -46,7 +47,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
     store: str = ""
     """The store's id, once that is committed."""
     seats: Seats = {}
-    """Those of the term that it promised."""
+    """The seats of the term that it promised."""
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False, forbid_unknown_fields=True):
@@ -74,14 +75,14 @@ class Report(_Message, frozen=True):
     line: Line = Line()
     committed_life: int = 0
     tail_life: int = 0
-    """Those of the leaders that wrote these positions."""
+    """The lives of the leaders that wrote `committed` and `tail`."""
     high_water: Position = BLANK
     is_outdated: bool = False
     """Set by whoever hears it, if the journal lacks a change of voters."""
 
     @property
     def worth(self) -> tuple[bool, Position]:
-        """The better of two journals has more."""
+        """Of two journals, the better has the greater worth."""
         return not self.is_outdated and self.tail != BLANK, self.tail
 
     @property
@@ -165,7 +166,7 @@ class Snapshot(_Message, frozen=True):
     """The map at `position`. A replica neither fills it in nor looks at it."""
     voters: Voters = ()
     ancestry: Ancestry = NO_ANCESTRY
-    """Both as of `position`."""
+    """`voters` and `ancestry` are as of `position`."""
     line: Line = Line()
     base: Position = BLANK
     """The leader has looked for `replaces` among all its batches since this."""
@@ -189,7 +190,8 @@ Letter: TypeAlias = tuple[str, Message]
 """A message, and the member that it is for."""
 
 Fate: TypeAlias = Literal["replaced", "set aside", "stale"]
-"""Of the files that a snapshot takes the place of. Stale ones are set aside too, and the operator is told."""
+"""What becomes of the files that a snapshot takes the place of. Stale ones are set aside too, and the operator is
+told."""
 
 
 class Write(msgspec.Struct, frozen=True, gc=False):

@@ -12,7 +12,7 @@ class Goal(NamedTuple):
     wanted: Set[str] = frozenset()
     """The voters to be. With none, nothing changes."""
     zones: Mapping[str, str] = {}
-    """Of members that fail together. Any other is a zone of its own."""
+    """Each member's zone. One that is not listed is a zone of its own."""
 
     def spurns(self, name: str) -> bool:
         return bool(self.wanted) and name not in self.wanted
@@ -20,8 +20,8 @@ class Goal(NamedTuple):
     def step(self, voters: Voters, ready: Set[str], leader: str | None = None) -> Voters | None:
         """The next voters, of whom a majority are `ready`. The leader stays.
 
-        One that is not ready goes before its successor comes, and one that is goes after. One zone at most has two
-        voters, and only while every other has one. So a majority is never within a minority of the zones.
+        A voter that is not ready is removed before its successor is added, and one that is ready after. One zone at
+        most has two voters, and only while every other has one. So a majority is never within a minority of the zones.
         """
         now = set(voters)
         coming = sorted((self.wanted - now) & ready)
