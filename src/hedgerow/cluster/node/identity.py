@@ -34,7 +34,7 @@ T = TypeVar("T")
 WATCH_SECONDS = 1.0
 _RETRY_SECONDS = 0.2
 _NODES_A_SECOND = 10
-"""A stamp reaches every node, so a large cluster makes fewer."""
+"""A stamp reaches every node, so the time between two stamps grows by a second for every so many nodes."""
 _WARNING_SECONDS = 600
 _SALVAGE_SECONDS = 60
 _decode = msgpack.Decoder(identity.Identity | None).decode
@@ -45,7 +45,8 @@ logger = logging.getLogger(__name__)
 async def when_available(
     attempt: Callable[[], Awaitable[T]], refused: Callable[[str], None] = lambda _: None
 ) -> T:
-    """A refusal is said once, and tried again: the operator may put the right refs back."""
+    """Try until the refs answer, and are those of the right store. A refusal is logged once and tried again, since the
+    operator may put the right refs back."""
     said = ""
     while True:
         try:
@@ -99,7 +100,8 @@ class IdentityWatch:
         self._refusal: str | None = f"{me.name} has yet to check its disk against the refs"
 
     async def check_disk(self) -> None:
-        """Each role calls it before it uses any object. The process then has the current map."""
+        """Check that the disk is this store's, and read the current map. Each role calls this before it uses any
+        object."""
         await self._check_bucket()
         stores = {mark.store for mark in marks.parse(await self._disk.marks()) if mark.stamps}
         if stores and (found := await identity.read(self._refs)) and found.store.id not in stores:
@@ -148,7 +150,8 @@ class IdentityWatch:
             await asyncio.sleep(WATCH_SECONDS if self._seen else _RETRY_SECONDS)
 
     async def _glance(self, looks: Looks) -> identity.Identity | None:
-        """It may be stale. A process's first is its own, so that it never starts from what has ended."""
+        """The store's identity, which may be stale, or another process's look. A process's first look is its own, so
+        that it never starts from a history that has ended."""
         if self._seen and (shared := looks.fresh()):
             found: identity.Identity | None = _decode(shared)
             return found

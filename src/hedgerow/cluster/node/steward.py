@@ -17,7 +17,7 @@ EXCUSED_SECONDS = 60
 """A move waits this long for a silent machine."""
 _POLL_SECONDS = 0.5
 _ROUNDS = 60
-"""In the time after which a machine is given up."""
+"""The steward looks so many times within the time after which a silent machine is dead."""
 _LONGEST_ROUND_SECONDS = 30
 
 logger = logging.getLogger(__name__)
@@ -92,7 +92,7 @@ class Steward:
         return None
 
     def _due(self, map: Map, now: float) -> Iterator[tuple[Map, str, bool]]:
-        """Each change, the most urgent first, with its words and whether it could do harm."""
+        """Each change that is due, the most urgent first, with its line for the log and whether it could do harm."""
         well = {id for id, (is_well, since) in self._since.items() if is_well and since < now}
         silences = {id: now - since for id, (is_well, since) in self._since.items() if not is_well}
         for group, after in changes.admissions(map):

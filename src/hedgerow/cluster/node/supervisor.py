@@ -47,7 +47,8 @@ logger = logging.getLogger(__name__)
 
 
 def worker_roles(me: Node) -> list[str]:
-    """All but the journal, which starts once its founding is done."""
+    """A role for each of a node's workers. The journal is not among them, since it starts only once its founding is
+    done."""
     blobs = max(1, me.cores // 4) if me.storage else 0
     return ["front"] * me.cores + ["blobs"] * blobs + ["index"] * me.index + ["home", "keeper"]
 
@@ -108,7 +109,7 @@ class _Supervisor:
         self._founding = Founding(cluster, me, self._folder, supervisors, self._live) if is_founder else None
 
     async def run(self, roles: Callable[[Node], Sequence[str]], unlist: Callable[[set[str]], None]) -> Node:
-        """It returns only if the node proves to be another machine of the map."""
+        """Run the node. This returns only if it proves to be another machine of the map, and then with that machine."""
         self._roles_of, cluster, me = roles, self._cluster, self._me
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
@@ -166,7 +167,8 @@ class _Supervisor:
         return admission.identify(found, self._live.map)
 
     def _placed(self) -> Node:
-        """With an empty folder, it may have started under the id of the founder that began at its address."""
+        """The machine that this node is. With an empty folder, it may have started under the id of the founder that
+        once had its address."""
         if self._folder.has_joined():
             return self._me
         return admission.placed(self._cluster, self._me, self._live.map)
@@ -184,7 +186,8 @@ class _Supervisor:
         return self._roles().count(role)
 
     def _is_member(self) -> bool:
-        """The map's list of voters lags behind the journal's own, so a member stops only when it is retired."""
+        """Whether to run a member of the journal. The map's list of voters lags behind the journal's own, so a member
+        stops only when it is retired."""
         self._was_member = self._was_member or self._live.map.runs_journal(self._me.id)
         return self._was_member and self._state() not in (None, "retired")
 
@@ -209,7 +212,8 @@ class _Supervisor:
         return None
 
     async def _keep_folder(self) -> NoReturn:
-        """A founder's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
+        """Mark the folder as having joined, which forbids founding the cluster again, and then keep the map saved
+        there. A founder's folder is marked by its journal."""
         while not self._folder.has_joined():
             is_listed = self._live.map.version and self._state() not in (None, "retired")
             if is_listed and self._placed() == self._me and not (self._founding and self._is_member()):
@@ -221,7 +225,7 @@ class _Supervisor:
         await self._copies.keep_saved()
 
     async def _give_address(self, _: object) -> None:
-        """For clients, and for nodes whose files lack this one."""
+        """Write this node's address to the map, for clients and for nodes whose cluster files lack it."""
         if (me := self._me) != self._placed():
             return
         move = partial(changes.moved, id=me.id, host=me.host, port=me.ports["front"])
@@ -283,7 +287,7 @@ class _Supervisor:
         return status
 
     def _can_code(self) -> bool:
-        """A bucket needs no codec."""
+        """Whether this node has the erasure code's library, or keeps its objects in a bucket and needs none."""
         return bool(self._cluster.s3 or isal.path())
 
     def _waiting_for(self) -> str | None:

@@ -68,7 +68,7 @@ def unheard(map: Map, layout: Layout, heard: Collection[str]) -> set[str]:
 class Census(NamedTuple):
     map: Map
     held: dict[str, Entries]
-    """By id, sorted."""
+    """Each machine's entries in order, by its id."""
     end: bytes
     wanted: Entries
 
@@ -106,7 +106,8 @@ class Census(NamedTuple):
         return {id: entries[~are_among(entries, safe, NAME)] for id, entries in self.held.items()}
 
     def _covered_in(self, layout: Layout) -> Entries:
-        """Only a zone's own number counts, so none counts twice."""
+        """The objects that are covered in this layout. Only the fragment with a zone's own number counts, so that none
+        counts twice."""
         zones, by_zone = self.map.zones(), dict[str, list[Entries]]()
         for id, entries in self.held.items():
             own = entries[are_numbered_for(entries, zone_positions(self.map, layout, id))]
@@ -116,7 +117,7 @@ class Census(NamedTuple):
 
 
 def within(map: Map, layout: Layout, entries: Entries) -> Entries:
-    """Those for whose epochs this layout still counts."""
+    """The entries for whose epochs this layout still counts."""
     return entries if layout is map.layout else entries[epochs_of(entries) >= map.watermark]
 
 

@@ -28,7 +28,8 @@ def positions(layout: Layout, *ids: str) -> Positions:
 
 
 def zone_positions(map: Map, layout: Layout, id: str) -> Positions:
-    """Any machine of a zone may stand in for the one in the row, with the same fragment."""
+    """For each slot, where in its row this machine's zone is. Any machine of a zone may stand in for the one in the
+    row, with the same fragment."""
     zones = map.zones()
     team = [each for each in layout.machines if zones[each] == zones[id]] if id in layout.machines else []
     return positions(layout, *team)
@@ -50,7 +51,8 @@ def are_numbered_for(entries: Entries, at: Positions) -> Mask:
 
 
 def have_the_usual_k(entries: Entries, layout: Layout) -> Mask:
-    """A short last piece does not show that its k is too low, but the object's other fragments do."""
+    """Whether each entry has the k that a put would give it. A short last piece does not show that its k is too low,
+    but the object's other fragments do."""
     ks, most = ks_of(entries), layout.fitting_k
     return np.asarray((ks == most) | ((ks < most) & ~are_long(entries)))
 

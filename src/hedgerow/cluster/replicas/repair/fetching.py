@@ -50,13 +50,16 @@ class Fetcher:
         self._maker = maker
         self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
         self._taken: dict[str, asyncio.Event] = {}
-        """The keys that some batch is fetching, and its end. A node that hangs lets go of them in the end."""
+        """The keys that some batch is fetching, each with an event for that batch's end. A batch from a node that hangs
+        times out."""
 
     async def fetch(self, node: Node, wanted: Entries, lacking: set[str]) -> None:
-        """Each key is in `lacking` until we have it or a trace of it, or know that nobody needs it."""
+        """Fetch entries from a node. Each key is in `lacking` until we have it or a trace of it, or know that nobody
+        needs it."""
 
         async def fetch_batch(runs: list[Entries]) -> None:
-            """Much of a run may have come by other ways, and a thin batch makes as many calls as a full one."""
+            """Fetch one batch, made of what is still lacking of several runs. Much of a run may have come by other
+            ways, and a thin batch makes as many calls as a full one."""
             batch, ours, ended = wanted[:0], list[str](), asyncio.Event()
             try:
                 while runs and _bytes_of(batch) < _bytes_of(runs[-1]) / 2:
@@ -108,7 +111,8 @@ class Fetcher:
             await self._leave_traces(failed)
 
     async def _store(self, given: dict[str, bytes]) -> None:
-        """What the disk refuses is left to the keeper, so that it holds up no other object."""
+        """Store what was fetched. What the disk refuses is noted for the keeper, so that it holds up no other
+        object."""
         with suppress(Unavailable):
             return await self._disk.put_fetched(given)
         if is_full(self._disk) or len(self._disk.wanted()) > MOST_PUT_OFF:
@@ -117,7 +121,8 @@ class Fetcher:
             self._disk.want(key)
 
     async def _leave_traces(self, keys: list[str]) -> None:
-        """We may have acknowledged these, and must not deny them. The keeper tries again for each."""
+        """Note keys that could not be fetched as wanted. We may have acknowledged them, and so must not deny having had
+        them. The keeper tries again for each."""
         map = self._peers.live.map
         sightings = await self._maker.look(map, sorted({name_of(key) for key in keys}))
         are_many = len(keys) + len(self._disk.wanted()) > MOST_PUT_OFF

@@ -64,7 +64,7 @@ class Source:
     node: Node
     cursor: Cursor
     kept: Cursor
-    """Where to go on from after a start."""
+    """The cursor that is saved, from which to go on after a restart."""
     feed_id: bytes = b""
     silent_since: float | None = None
     is_whole: bool = False
@@ -83,18 +83,20 @@ class Source:
         return self.silent_since is not None and time.monotonic() - self.silent_since > GONE_SECONDS
 
     def is_worth_awaiting(self) -> bool:
-        """One whose disk is read-only answers for ever, and saves no scan. Not to wait costs only extra copies."""
+        """Whether this source may yet offer more. A node whose disk is read-only answers for ever and saves no scan, so
+        a stalled one is not awaited. That costs only extra copies."""
         is_stalled = self.idle_since is not None and time.monotonic() - self.idle_since > STALLED_SECONDS
         return self.answers and not (is_stalled or self.is_drained(while_whole=False))
 
     def is_drained(self, *, while_whole: bool) -> bool:
-        """Whether we have our part of all that it held when we began. The first scan to end may predate that."""
+        """Whether we have our part of all that it held when we began. That takes two of its scans, since the first to
+        end may have started earlier."""
         seen = self.scans_when_first_seen
         return any(self.drained_at_scans >= seen[whole] + 2 for whole in seen if whole or not while_whole)
 
 
 class Follower:
-    """It lasts while the map's layouts do."""
+    """Follows all the other nodes, for as long as the map's layouts stay the same."""
 
     def __init__(
         self,
@@ -162,7 +164,8 @@ class Follower:
                     return
 
     async def _recall_movers(self) -> Map:
-        """They may have counted on what this disk had. A new version voids their orders, and their progress."""
+        """Give the map a new version, which voids the movers' orders and progress. They may have counted on what this
+        disk had."""
         return await self._peers.live.change(changes.renewed)
 
     def _layouts(self) -> list[Layout]:
@@ -177,7 +180,8 @@ class Follower:
         return await self._make_do_with(heard, whole)
 
     async def _make_do_with(self, heard: Collection[str], whole: Collection[str]) -> bool:
-        """The map must note the doubt before any machine counts as empty."""
+        """Whether these nodes are enough to catch up from, if need be with gone machines counted as empty. The map must
+        first note that those may have last copies."""
 
         def noted() -> set[str]:
             return {it.id for it in self._gone() if it.may_have_last_copies}
@@ -195,10 +199,11 @@ class Follower:
         ]
 
     def _are_enough(self, heard: Collection[str], whole: Collection[str], empty: Collection[str]) -> bool:
-        """What we acknowledged reached f other zones too. So one of them still has it, and so do any that are whole.
+        """Whether these nodes must have all that we acknowledged. That reached f other zones too, so one of them still
+        has it, and so do any that are whole.
 
-        Up to f zones that are gone count as `empty`. Otherwise those that restart beside one would never be whole,
-        and it could never be moved from.
+        Up to f zones that are gone count as `empty`. Otherwise a node that restarts beside one would never be whole,
+        and no move could take its share.
         """
 
         def is_enough_in(layout: Layout) -> bool:
@@ -227,7 +232,8 @@ class Follower:
         return True
 
     async def _census(self, start: bytes, last_epoch: int) -> Census | None:
-        """None if too few answer, or if a node is back that may have most of what looks scarce."""
+        """A page of all catalogs. None if too few answer, or if a node is back that may have most of what looks
+        scarce."""
         if any(source.is_worth_awaiting() for source in self.sources):
             return None
         nodes = [self._peers.live.node(id) for id in sorted({self._me, *self._drained(while_whole=False)})]
@@ -237,7 +243,8 @@ class Follower:
 
     async def _fetch_scarce(self, census: Census) -> None:
         def ours(entries: Entries, layout: Layout) -> Entries:
-            """Once zones are parted, an old row may lack ours. We can have stood in there only with a whole copy."""
+            """This node's fragments of these objects. Once zones are parted, an old row may lack our zone, and we can
+            then have stood in only with a whole copy."""
             at, entries = zone_positions(self._map, layout, self._me), within(self._map, layout, entries)
             return numbered(entries[(ks_of(entries) == 1) | (at[slots_of(entries)] != NOWHERE)], at)
 
@@ -297,7 +304,8 @@ class Follower:
         return page.more
 
     def _to_keep(self, kept: Cursor, page: FeedPage) -> Cursor:
-        """A spare may yet be sent a copy that it has passed over, so a start goes back to what some owner lacked."""
+        """The cursor to save. A spare may yet be sent a copy that it has passed over, so after a restart it goes back
+        to the first that some owner lacked."""
         feed_id, position = page.cursor
         if len((layout := self._map.layout).owners(0, 1)) == len(layout.machines):
             return page.cursor
@@ -309,7 +317,8 @@ class Follower:
         )
 
     async def _fetch_offered(self, source: Source, offered: Entries, grace_seconds: float) -> Entries:
-        """Returns those that it left, because we hold their objects in more pieces."""
+        """Fetch what we lack of these entries. Returns those that it left, because we hold their objects in more
+        pieces."""
         lacking = await self._catalog.call(Catalog.lacking, offered) if len(offered) else offered
         if len(lacking) and grace_seconds:
             await asyncio.sleep(grace_seconds)

@@ -39,7 +39,8 @@ LONGEST_SCAN_REST_SECONDS = 5
 SCRUB_BYTES_PER_SECOND = 16 << 20
 SCRUB_LEAST_COST_BYTES = 64 << 10
 SCRUB_STEP_BYTES = 4 << 20
-"""It rests after this much, since to wake costs more than to verify a small copy."""
+"""The scrub rests after each step of this size, and not after each copy, since to wake costs more than to verify a
+small one."""
 SCRUB_REST_SECONDS = 20
 
 TORN_RETRY_SECONDS = 30
@@ -53,9 +54,10 @@ async def keep(
     is_garbage: Callable[[str], Awaitable[bool]] = lambda _: asyncio.sleep(0, False),
     published: Published | None = None,
 ) -> None:
-    """Run until cancelled, from a fresh map. After any surprise, lost files included, catch up again.
+    """Run a keeper until cancelled. After any surprise, lost files included, it starts and catches up again.
 
-    Nobody misses what is unpublished. But a move may leave behind only garbage, which never will be published.
+    An object that `is_unpublished` does not count as missing. A move is stricter: it may leave behind only what
+    `is_garbage`, and so never will be published.
     """
     if not (me := peers.live.me).storage:
         await asyncio.Event().wait()
@@ -77,7 +79,8 @@ async def keep(
 
 
 def _is_no_fault_of_the_catalog(error: Exception) -> bool:
-    """A new one lists the whole disk, and follows every feed from its start. It would not cure a lack of room."""
+    """Whether to keep the catalog after this error. A new catalog must list the whole disk and follow every feed from
+    its start, and would not cure a lack of room."""
     lacks = sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_BUSY
     return (
         isinstance(error, OSError | Unavailable | MemoryError)
@@ -107,7 +110,8 @@ class Keeper:
         self._catalog = catalog
         self._is_unpublished = is_unpublished
         self._torn: dict[str, float] = {}
-        """When to look again for each key whose object cannot be read, and was never published. Nobody misses it."""
+        """When to look again for each key whose object cannot be read, and was never published. Those do not count as
+        missing."""
         self._beyond_repair: set[str] = set()
         """The keys whose objects cannot be read, whether published or not."""
         self._whole = asyncio.Event()
@@ -165,7 +169,8 @@ class Keeper:
         return self._live.map.version > scanned_version or self._follower.is_anyone_catching_up()
 
     async def _scan(self) -> float:
-        """Returns the seconds of CPU that it took."""
+        """Bring the catalog up to date with the disk, and report the keeper's progress. Returns the seconds of CPU that
+        this took."""
         map, follower, mover = self._live.map, self._follower, self._mover
         lacking = set[str]().union(*(source.lacking for source in follower.sources))
         followed = follower.followed() if follower.era == era_of(map) else {}
@@ -242,7 +247,7 @@ class Keeper:
             self._torn[key] = monotonic() + TORN_RETRY_SECONDS
 
     async def _is_deleted(self, key: str) -> bool:
-        """Once it cannot be read, another machine's note will do."""
+        """Whether this object was deleted. Once it cannot be read, another machine's note of that will do."""
         if (name := name_of(key)) in self._disk.deleted(epoch_of(key)):
             return True
         return (
@@ -250,7 +255,7 @@ class Keeper:
         )
 
     async def _review_losses(self) -> None:
-        """Forget those that can be read again, are deleted, or were never published. `check` judges the rest."""
+        """Forget the losses that can be read again, are deleted, or were never published. `check` judges the rest."""
         if not (names := self._disk.losses.names()):
             return
         for name, sighting in (await self._maker.look(self._live.map, names)).items():
@@ -290,7 +295,7 @@ class Keeper:
                 await give_way(self._live.me)
 
     async def _scrub_one(self, key: str) -> int:
-        """Returns its size, if it is intact."""
+        """Verify one copy. Returns its size if it is intact, and otherwise 0."""
         with suppress(Unavailable):
             if (size_bytes := await self._disk.objects.size_on_disk(key)) is not None:
                 return size_bytes

@@ -32,7 +32,7 @@ class Sighting:
     holdings: dict[str, list[Held]]
     traces: list[str]
     is_deleted: bool
-    """Whether any has noted its deletion."""
+    """Whether any machine has noted the object's deletion."""
     whole: set[str]
 
     def among(self, map: Map, team: Collection[str]) -> dict[str, list[Held]]:
@@ -91,7 +91,7 @@ class Maker:
         self._disk = disk
         self._peers = peers
         self._failing: set[str] = set()
-        """Those whose last fetch failed are asked last."""
+        """The machines whose last fetch failed. They are asked last."""
 
     async def look(self, map: Map, names: list[str]) -> dict[str, Sighting]:
         nodes, replies = [self._peers.live.node(id) for id in map.zones()], dict[str, Reports]()
@@ -170,7 +170,7 @@ class Maker:
         return await offload(sum(map(len, objects.values())), encoded, objects, keys)
 
     def _sources(self, name: str, sighting: Sighting) -> dict[str, str]:
-        """By key, the machines to read. Pieces come before parity."""
+        """The machine to read for each fragment, by key. Plain pieces are preferred to parity, which needs decoding."""
         k, me = min(decoding(sighting.holdings), default=0), self._peers.live.me.id
         offers = [
             (id in self._failing, each, id != me, random.random(), id)
@@ -186,7 +186,7 @@ class Maker:
 
 
 async def sound(stored: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Those that pass their checksums."""
+    """The copies and fragments that pass their checksums."""
 
     def check() -> dict[str, bytes]:
         return {key: data for key, data in stored.items() if fragments.is_sound(key, data)}

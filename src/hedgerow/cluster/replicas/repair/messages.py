@@ -19,9 +19,9 @@ class FeedPage(msgspec.Struct, forbid_unknown_fields=True):
     cursor: Cursor
     """Where to go on from."""
     entries: bytes
-    """Of the objects that the caller owns."""
+    """The entries of the objects that the caller owns."""
     unsettled: list[int]
-    """The epochs in which it may have been a spare."""
+    """The epochs in which the caller may have been a spare."""
     more: bool
     settled: int
     """Every node but the caller has what it owns of the feed up to this position."""
@@ -30,7 +30,7 @@ class FeedPage(msgspec.Struct, forbid_unknown_fields=True):
     whole: bool
     era: Era
     version: int
-    """Both are of the map that the keeper follows."""
+    """`era` and `version` are those of the map that the keeper follows."""
 
 
 class ListRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -43,9 +43,9 @@ class ListRequest(msgspec.Struct, forbid_unknown_fields=True):
 class ListPage(msgspec.Struct, forbid_unknown_fields=True):
     entries: bytes
     end: bytes
-    """It has all that sort before this."""
+    """The page has all entries that sort before this."""
     version: int
-    """Of the map that the keeper followed when it listed them."""
+    """The version of the map that the keeper followed when it listed the entries."""
     whole: bool
     wanted: bytes
     """The entries that it knows to be lost or damaged."""
@@ -71,10 +71,10 @@ class Receipt(msgspec.Struct, forbid_unknown_fields=True):
 
 class Versioned(msgspec.Struct, forbid_unknown_fields=True):
     version: int
-    """Of the caller's map."""
+    """The version of the caller's map."""
     keys: list[str]
     voters_term: int = 0
-    """A stale store counts versions of its own."""
+    """That map's `voters_term`, since a stale store counts versions of its own."""
 
 
 FEED = Method[FeedRequest, FeedPage]("blobs", "feed")
@@ -85,4 +85,4 @@ GIVE = Method[Gift, Receipt]("blobs", "give")
 READ_BACK = Method[Versioned, list[bytes | None]]("blobs", "read_back")
 """The digest of what is durably stored under each key. No drop for an older map will take it away."""
 DROP = Method[Versioned, None]("blobs", "drop")
-"""The keeper does it soon, unless it has a newer map by then."""
+"""Drop these keys. The keeper does so soon, unless it has a newer map by then."""

@@ -56,16 +56,18 @@ from hedgerow.util.tasks import map_limited, side_by_side
 
 BATCHES_AT_ONCE = 3
 BUSY_REST_RATIO = 1
-"""While users put or read, it places one batch at a time, and rests this many times as long after each."""
+"""While users put or read, the mover places one batch at a time, and rests this many times as long after each."""
 REST_SECONDS = 1.0
 BUSY_TIDY_REST_SECONDS = 10
-"""What is only out of place is safe. A pass calls every machine several times, so under load it waits for more."""
+"""The rest between two passes of tidying while users are busy. What is only out of place is safe, and a pass calls
+every machine several times."""
 PEAK_BYTES_A_SECOND, PEAK_TIDY_REST_SECONDS = 24 << 20, 30
-"""While its disk takes so much, it rests this long before it tidies a batch, and with less by the square of the share.
-
-At a peak it is the slow machines that put objects out of place, and to tidy those would slow all machines further."""
+"""While its disk takes so many bytes a second, the mover rests this long before it tidies a batch. At a lower rate the
+rest shrinks by the square. At a peak it is the slow machines that put objects out of place, and to tidy those would
+slow all machines further."""
 LEAST_ROOM_TO_WAIT = 0.05
-"""Of the disk. With less, what is out of place is dropped as soon as it can be."""
+"""With less than this share of the disk free, the mover waits out no peak, so that what is out of place is dropped
+soon."""
 IDLE_REST_RATIO = 20
 ROLL_CALL_REST_RATIO = 4
 LONGEST_REST_SECONDS = 20
@@ -76,9 +78,10 @@ LAGGARD_SECONDS = 5
 """A machine that answers, but whose keeper takes longer than this to follow a new map, counts as away."""
 STOPPED_SECONDS = 20
 WATERMARK_SECONDS = 30
-"""A step of the watermark is a new version, which costs each mover about a second."""
+"""The time between two steps of the watermark. Each is a new version of the map, which costs each mover about a
+second."""
 TIMES_SOONER = 6
-"""It steps so much sooner for a while after the walks were set back, as by a node that keeps restarting."""
+"""The watermark steps so much sooner for a while after the walks were set back, as by a node that keeps restarting."""
 
 logger = logging.getLogger(__name__)
 
@@ -107,9 +110,9 @@ class Mover:
         self._is_garbage = is_garbage
         self._published = published
         self._roll = 0, Missed()
-        """The last call's version of the map, and its result."""
+        """The map's version at the last final check, and that check's result."""
         self._cleared, self._roll_at = 0, 0.0
-        """The `since` of the layout for which a call found all, and the time of the next."""
+        """The `since` of the layout for which a final check found every object, and the time of the next check."""
         self._heard: dict[str, NodeStatus] = {}
         self._failed: set[str] = set()
         """The machines that get nothing more in this pass."""
@@ -119,7 +122,7 @@ class Mover:
         self._set_back_at = -math.inf
         self._placer = Placer(peers, maker)
         self._scans: dict[str, tuple[int, float]] = {}
-        """Each keeper's count, and since when it has had that."""
+        """Each keeper's count of scans, and since when that has stood still."""
         self._busy_turn, self._peak_turn = asyncio.Lock(), asyncio.Lock()
         self._version, self._version_seen_at = 0, 0.0
 
@@ -168,7 +171,8 @@ class Mover:
         self.failing = sorted(self._failed)
 
     async def _walk_page(self, census: Census, team: Collection[str], so_far: Left) -> None:
-        """It goes on past an object that is left, but then reports no more progress."""
+        """Place the untidy objects of one page. The walk goes on past an object that could not be placed, but then
+        reports no more progress."""
         runs = {run[:1].astype(NAME).tobytes(): run for run in batches(one_for_each(census.untidy(), NAME))}
 
         def report() -> None:
@@ -189,7 +193,8 @@ class Mover:
         await map_limited(place, list(runs), BATCHES_AT_ONCE)
 
     async def _doubt_leavers(self, map: Map) -> None:
-        """A walk may then pass what only they could complete, since the roll call will not."""
+        """Note in the map that the retiring machines may have last copies. A walk may then pass over what only they
+        could complete, since the final check will not."""
         if ids := [
             it.id
             for it in map.machines
@@ -198,7 +203,7 @@ class Mover:
             await self._live.change(lambda newest: changes.passed_over(newest, ids))
 
     async def _census(self, map: Map, start: bytes, slots: Mask) -> Census:
-        """It has every object that an older layout has acknowledged, or ever will.
+        """A page of all catalogs, which has every object that an older layout has acknowledged, or ever will.
 
         Such an object is in more than f zones, and a keeper lists its disk after it has fenced off older puts.
         """
@@ -247,13 +252,17 @@ class Mover:
             await self._live.commit(changes.advanced(map, epoch_at(end)))
 
     def _finished(self, map: Map) -> Map:
-        """A new copy of the index may be waiting for an old loss, which it cannot prove while a leaver is silent."""
+        """The map at the move's end. If an old loss remains, that does not wait for the index to move.
+
+        A new copy of the index may be waiting for that loss, which it cannot prove while a leaving machine is silent.
+        """
         is_short = self._cleared == map.layout.since and self._roll[1].loss.names
         holds_index = any(map.index_shares(it.id) for it in map.machines if not it.stays)
         return changes.forfeited(map, map.forfeited) if is_short and holds_index else changes.finished(map)
 
     async def _leaves_nothing(self, map: Map, statuses: Mapping[str, NodeStatus]) -> bool:
-        """Whether this mover knows that the leavers take nothing along. In doubt, the first of them finds out."""
+        """Whether this mover knows that the leaving machines take no last copy along. In doubt, the mover with the
+        first id runs the final check."""
         if not (self._published and roll_call.is_due(map)) or self._cleared == map.layout.since:
             return True
         if self._live.me.id != min(
@@ -278,14 +287,15 @@ class Mover:
         return self._cleared == map.layout.since
 
     async def _pass_on_marks(self, map: Map) -> None:
-        """An idle store is not stamped again, and its marks must not leave with the machines that had them."""
+        """Copy the store's marks to the machines that have none. An idle store is not stamped again, and its marks must
+        not leave with the machines that had them."""
         marks = await self._maker.stragglers.each(MARKS, [self._live.node(id) for id in map.zones()], None)
         unmarked = [self._live.node(id) for id, listed in marks.items() if not listed.found]
         for mark in sorted({mark for listed in marks.values() for mark in listed.found}):
             await self._maker.stragglers.each(PUT_MARK, unmarked, mark)
 
     async def _tidy(self, map: Map) -> None:
-        """It leaves an object until all that are to own it are up."""
+        """Place what this machine holds out of place, between moves. An object waits until all its owners are up."""
 
         async def place(run: Entries) -> Left:
             await self._wait_out_peak(map)
@@ -364,7 +374,8 @@ class Mover:
             raise Unavailable("the map has changed")
 
     def _without_room(self, map: Map, name: str, size_bytes: int, holdings: Holdings) -> list[str]:
-        """Those that would refuse their fragments. Then nothing is read, and no other disk is filled in vain."""
+        """The machines that would refuse their fragments of this object for lack of room. If there are any, it is not
+        read, and no other disk is filled in vain."""
 
         def room(id: str, effect: Effect) -> float:
             return (
@@ -387,7 +398,8 @@ class Mover:
         ]
 
     def _is_for_another(self, layout: Layout, team: Collection[str], key: str, holdings: Holdings) -> bool:
-        """All who hold an object with a low k see that. The first of its owners to have such a fragment recodes it."""
+        """Whether another machine is to recode this object. All its holders see that its k is low, and the first of its
+        owners to have such a fragment does it."""
         me, k = self._live.me.id, held_of(key).k
         owners = enumerate(layout.owners(slot_of(key), k))
         holders = [id for at, id in owners if id in team and fragment_at(at, k) in holdings.get(id, ())]
@@ -405,7 +417,8 @@ class Mover:
             await asyncio.sleep(POLL_SECONDS)
 
     async def _statuses(self, map: Map) -> dict[str, NodeStatus]:
-        """Without those whose keepers have stopped in the middle of a move."""
+        """The status of each machine of the last layout, without those whose keepers have stopped in the middle of a
+        move."""
         nodes = [self._live.node(id) for id in map.layout.machines]
         statuses, now = await self._maker.stragglers.each(STATUS, nodes, None), time.monotonic()
         self._heard = statuses
@@ -427,7 +440,8 @@ def share_of(layout: Layout, team: Collection[str], id: str) -> Mask:
 
 
 def walked_by_all(map: Map, statuses: Mapping[str, NodeStatus]) -> bytes:
-    """Every slot has been walked up to here. Machines may differ on who is at work."""
+    """The name up to which every slot has been walked. Machines may differ on who is at work, so each counts for the
+    slots that it took to be its own."""
     done = np.zeros(SLOTS, np.bool_)
     for id, status in sorted(statuses.items(), key=lambda pair: pair[1].walked.end, reverse=True):
         if status.walked.version == map.version:

@@ -37,22 +37,23 @@ class Left:
     """The names of the objects that were not placed."""
 
     unread: set[str] = field(default_factory=set)
-    """They cannot be read now, or seem to be being deleted."""
+    """The objects that cannot be read now, or seem to be being deleted."""
     deferred: set[str] = field(default_factory=set)
-    """A machine did not take its fragment."""
+    """The objects of which some machine did not take its fragment."""
     stranded: set[str] = field(default_factory=set)
-    """They are beyond repair, and the end of the move may take away some of what is left."""
+    """The objects that are beyond repair, and of whose remains the end of the move may take some away."""
     crowded: set[str] = field(default_factory=set)
     """The ids of the machines that had no room."""
     failed: set[str] = field(default_factory=set)
-    """Those of the machines whose calls failed."""
+    """The ids of the machines whose calls failed."""
 
 
 class Placer:
     def __init__(self, peers: Peers, maker: Maker) -> None:
         self.are_users_busy = False
         self.refused_sizes = Cache[int](_SIZES_KEPT)
-        """Of objects that were read in vain. A listing may show only a short last piece, and so too small a size."""
+        """The true sizes of objects that were read and then found no room. A listing may show only a short last piece,
+        and so too small a size."""
         self._peers = peers
         self._maker = maker
         self._seen_deleted: dict[str, float] = {}
@@ -65,7 +66,8 @@ class Placer:
         *,
         are_published: bool = False,
     ) -> Left:
-        """Only the `team` is given anything. A failure costs only the objects that it concerns."""
+        """Place these objects, and return those that are left. Only the `team` is given anything, and a failure affects
+        only the objects that it concerns."""
         left, due = Left(unread=self._being_deleted(sightings)), dict[str, Sighting]()
         for name, it in sightings.items():
             if name in left.unread or (not are_published and it.is_leftover(map, name)):
@@ -134,7 +136,8 @@ class Placer:
             }
             await _ask_each(some, give, left)
         self.are_users_busy = any(are_busy)
-        # It comes after every gift. So a machine that loses its own afterwards finds the others', and makes it again.
+        # Reading back comes after every gift. So a machine that loses its fragment afterwards finds the others', and
+        # makes it again.
         read_back = partial(self._read_back, map, digests)
         if wrong := await _ask_each(kept, read_back, left):
             await _ask_each(wrong, partial(give, replaces=True), left)

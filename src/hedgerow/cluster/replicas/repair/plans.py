@@ -12,7 +12,7 @@ from hedgerow.storage.coding.pieces import choose_k
 from hedgerow.storage.objects import epoch_of
 
 Holdings: TypeAlias = Mapping[str, Collection[Held]]
-"""By id, for each machine that answered."""
+"""The fragments that each machine that answered has, by its id."""
 
 
 class Plan(NamedTuple):
@@ -21,7 +21,7 @@ class Plan(NamedTuple):
     """Whether it is all that the layout wants, so that any other fragment may then go."""
 
     def effect(self, id: str, held: Collection[Held]) -> Effect:
-        """Of giving its fragment to a machine that has these."""
+        """The effect on a machine's disk of giving it its fragment, if it has these."""
         if not self.is_final:
             return "adds"
         return "frees" if any(it != self.kept[id] and it.k <= self.kept[id].k for it in held) else "moves"
@@ -38,9 +38,9 @@ def decoding(holdings: Holdings) -> list[int]:
 
 
 def plan(map: Map, name: str, size_bytes: int, holdings: Holdings) -> Plan | None:
-    """If an owner is away, spares stand in, and then k gives way, as in a put. A k that is stored comes first.
+    """Who is to keep which fragment, or None if too few machines answer.
 
-    None if too few machines answer.
+    If an owner is away, spares stand in, and then k is lowered, as in a put. A k that is already stored is preferred.
     """
     layout, slot = map.layout, slot_of(name)
     k = choose_k(size_bytes, layout.k, layout.f, layout.width)

@@ -26,9 +26,10 @@ _NAMES_A_LOOK = 1024
 class Missed(NamedTuple):
     stuck: int = 0
     stranded: int = 0
-    """All that stay have answered, and only an operator can give these up."""
+    """How many objects cannot be read though all machines that stay have answered. Only an operator can give these
+    up."""
     loss: Loss = Loss()
-    """Those, and the ones that were given up before."""
+    """The stranded objects, and those that were given up before."""
 
 
 def is_due(map: Map) -> bool:
@@ -42,7 +43,8 @@ def is_due(map: Map) -> bool:
 async def call_roll(
     map: Map, team: Collection[str], published: Published, maker: Maker, placer: Placer
 ) -> Missed:
-    """It places what it can, since a leaver may have come back."""
+    """Look for every published object, and count those that the move would leave behind. It places what it can, since a
+    leaving machine may have come back."""
     stuck, stranded, names = set[str](), set[str](), list[str]()
 
     async def look_for() -> None:
@@ -68,7 +70,10 @@ async def call_roll(
 
 
 async def review_forfeited(live: LiveMap, maker: Maker) -> None:
-    """An object that is back must not be given up again unasked. One machine looks for those, and for deleted ones."""
+    """Take objects that are back, or deleted, off the map's list of forfeited ones. One machine does this for all.
+
+    An object that is back must not be given up again unasked.
+    """
     map, left = live.map, list[str]()
     first = next((it.id for it in map.machines if it.id in map.layout.machines and not it.is_away), None)
     if not (old := map.forfeited).names or live.me.id != first:

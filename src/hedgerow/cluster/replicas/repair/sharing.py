@@ -28,7 +28,7 @@ class Sharer:
         self._unanswered_bytes: Counter[str] = Counter()
 
     async def make(self, keys: list[str]) -> dict[str, bytes]:
-        """As `Maker.make`."""
+        """`Maker.make`, which also gives other owners that are catching up their fragments of the same objects."""
         others = dict[str, list[str]]()
 
         def more(sightings: Mapping[str, Sighting]) -> Iterable[str]:
@@ -42,7 +42,7 @@ class Sharer:
         return {key: made[key] for key in keys if key in made}
 
     def _others(self, map: Map, keys: list[str], sightings: Mapping[str, Sighting]) -> dict[str, list[str]]:
-        """By id, the keys that they would ask for. During a move, only movers give."""
+        """The keys that other owners would ask for, by id. There are none during a move, when only movers give."""
         others, asked = defaultdict[str, list[str]](list), set(keys)
         for key in keys if len(map.layouts) == 1 else ():
             sighting, k = sightings[name := name_of(key)], held_of(key).k
