@@ -27,7 +27,8 @@ class Holds:
     def _look(self) -> None:
         at, used = monotonic(), process_time()
         held = min(at - self._at, used - self._used)
-        self.starvation.note(at - self._at, max(_LOOK_SECONDS, used - self._used))
+        due = max(_LOOK_SECONDS, worked := used - self._used)
+        self.starvation.note(at - self._at, due, due - worked)
         self._at, self._used, self.longest_seconds = at, used, max(self.longest_seconds, held)
         if held >= MOST_SECONDS:
             logger.warning("the journal's loop was held for %.2f s", held)

@@ -18,6 +18,8 @@ _CALM_SECONDS = {_GRAVE_SHARE: 1.0, 0.33: 5.0, 0.0: 60.0}
 _MEMORY_SECONDS = 1.5
 _LONGEST_LOSS_SECONDS = 0.1
 """One stall counts for no more, since it is over by the time that it is seen."""
+_JITTER_SECONDS = 0.01
+"""A merely busy machine makes a timer this late. A later one met a stall, which began before the timer was due."""
 _STEAL_SECONDS = 5.0
 
 
@@ -30,10 +32,13 @@ class Starvation:
     def share(self) -> float:
         return max(self._late, self._stolen)
 
-    def note(self, seconds: float, due_seconds: float) -> None:
-        """A timer fired after `seconds`. Its own wait and the process's work account for `due_seconds`."""
-        lost = min(max(seconds - due_seconds, 0), _LONGEST_LOSS_SECONDS)
-        span = due_seconds + lost
+    def note(self, seconds: float, due_seconds: float, idle_seconds: float = 0) -> None:
+        """A timer fired after `seconds`. Its own wait and the process's work account for `due_seconds`.
+
+        The process did no work for `idle_seconds` of those, in which a stall may have begun unseen.
+        """
+        late = min(max(seconds - due_seconds, 0), _LONGEST_LOSS_SECONDS)
+        span, lost = due_seconds + late, late + min(max(late - _JITTER_SECONDS, 0), idle_seconds)
         self._late += (1 - exp(-span / _MEMORY_SECONDS)) * (lost / span - self._late)
         self._untimed_seconds += seconds
         if self._untimed_seconds > _STEAL_SECONDS:  # A host steals in slices too short to make a timer late.
