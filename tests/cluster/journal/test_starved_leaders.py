@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.journal.starvation import LEAST_SHARE, Starvation, should_resign
+from hedgerow.cluster.journal.starvation import LEAST_SHARE, Starvation, calm_seconds, should_resign
 
 
 @pytest.mark.parametrize(
@@ -20,6 +20,23 @@ def test_what_counts_as_starved(looks, is_starved):
     for look in looks:
         starvation.note(*look)
     assert (starvation.share > LEAST_SHARE) == is_starved
+
+
+@pytest.mark.parametrize(
+    "looks, is_grave",
+    [
+        ([(0.05, 0.025, 0.02)] * 12, True),
+        ([(0.1, 0.025, 0.015)] * 6, True),
+        ([(0.035, 0.025, 0.02)] * 100, False),
+        ([(0.5, 0.025, 0.025)] * 2, False),
+    ],
+    ids=["5 ms in 50", "10 ms in 100", "a busy machine", "two stalls"],
+)
+def test_a_tenfold_slowing_shows_within_a_second_even_to_a_new_leader(looks, is_grave):
+    starvation = Starvation()
+    for look in looks:
+        starvation.note(*look)
+    assert (calm_seconds(starvation.share) == calm_seconds(1)) == is_grave
 
 
 @pytest.mark.parametrize(

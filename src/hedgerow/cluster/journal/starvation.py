@@ -16,6 +16,8 @@ _GRAVE_SHARE = 0.5
 _CALM_SECONDS = {_GRAVE_SHARE: 1.0, 0.33: 5.0, 0.0: 60.0}
 """By the least share that a leader loses."""
 _MEMORY_SECONDS = 1.5
+_ACUTE_SHARE, _ACUTE_MEMORY_SECONDS = 0.65, 0.3
+"""A loss of this share counts after so short a time. Every second of it leaves a second's backlog."""
 _LONGEST_LOSS_SECONDS = 0.1
 """One stall counts for no more, since it is over by the time that it is seen."""
 _JITTER_SECONDS = 0.01
@@ -25,12 +27,12 @@ _STEAL_SECONDS = 5.0
 
 class Starvation:
     def __init__(self) -> None:
-        self._late = self._stolen = self._untimed_seconds = 0.0
+        self._late = self._lately = self._stolen = self._untimed_seconds = 0.0
         self._times = psutil.cpu_times()
 
     @property
     def share(self) -> float:
-        return max(self._late, self._stolen)
+        return max(self._late, self._stolen, self._lately if self._lately >= _ACUTE_SHARE else 0)
 
     def note(self, seconds: float, due_seconds: float, idle_seconds: float = 0) -> None:
         """A timer fired after `seconds`. Its own wait and the process's work account for `due_seconds`.
@@ -40,6 +42,7 @@ class Starvation:
         late = min(max(seconds - due_seconds, 0), _LONGEST_LOSS_SECONDS)
         span, lost = due_seconds + late, late + min(max(late - _JITTER_SECONDS, 0), idle_seconds)
         self._late += (1 - exp(-span / _MEMORY_SECONDS)) * (lost / span - self._late)
+        self._lately += (1 - exp(-span / _ACUTE_MEMORY_SECONDS)) * (lost / span - self._lately)
         self._untimed_seconds += seconds
         if self._untimed_seconds > _STEAL_SECONDS:  # A host steals in slices too short to make a timer late.
             before, self._times, self._untimed_seconds = self._times, psutil.cpu_times(), 0.0
