@@ -63,15 +63,16 @@ class Wire(Network):
     def __init__(self, folder, member):
         super().__init__(folder)
         self.member, self.sent, self.loses = member, Counter(), bool
+        self.hop = lambda: HOP_SECONDS
 
     async def call(self, node, role, method, body):
         if method not in (GET.name, COMMIT.name):
             return await super().call(node, role, method, body)
         self.sent[method] += 1
-        await asyncio.sleep(HOP_SECONDS)
+        await asyncio.sleep(self.hop())
         self.member.prompts[method](body, (answer := asyncio.Future()).set_result)
         await answer
-        await asyncio.sleep(HOP_SECONDS)
+        await asyncio.sleep(self.hop())
         if self.loses():
             raise Unavailable("the connection was lost")
         return answer.result()
@@ -136,6 +137,27 @@ def test_a_crowds_messages_follow_the_clock(run, workers):
         beats = 1.2 / beat.MOST_SECONDS
         assert it.leader.batches < beats and max(it.wire.sent.values()) < beats * len(it.fronts)
         assert max(taken) < 2 * beat.MOST_SECONDS
+
+    run(story)
+
+
+@pytest.mark.parametrize("hop_seconds", [0.001, 0.003, 0.005, 0.007])
+def test_a_front_that_is_far_or_busy_sends_its_rounds_early_enough_for_their_batch(run, hop_seconds):
+    async def story(it):
+        draw, now, taken = random.Random(0), asyncio.get_running_loop().time, []
+        it.wire.hop = lambda: hop_seconds * draw.uniform(0.7, 1.3)
+
+        async def repeat(refs):
+            for _ in range(10):
+                traffic.waits.set(traffic.Waits())
+                await asyncio.sleep(draw.uniform(0, 0.6))
+                began = now()
+                await refs.commit({}, {"key": b""})
+                taken.append(now() - began)
+
+        await asyncio.gather(*(repeat(it.fronts[at % 4]) for at in range(300)))
+        unavoidable = beat.MOST_SECONDS / 2 + 2 * hop_seconds + SYNC_SECONDS
+        assert statistics.mean(taken[1000:2000]) < unavoidable + beat.MOST_SECONDS / 3
 
     run(story)
 

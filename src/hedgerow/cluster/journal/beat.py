@@ -32,8 +32,12 @@ _HURRY_SECONDS = 0.5
 _LEAST_SECONDS = 0.002
 """A timer is too coarse for a shorter rest."""
 _NEWS_WEIGHT = 0.2
-FOR_THE_BATCH, FOR_ANOTHER_CALL = 0.25, 0.55
-"""How much of a beat before the batch a round leaves: if its calls are to be in that, or lead to calls that are."""
+LEAST_LEAD, MOST_LEAD = 0.25, 0.6
+"""How much of a beat before the batch a round leaves. It covers the round trip, and the turns of a busy loop."""
+_LEAD_AFTER_A_MISS, _LEAD_AFTER_A_HIT = 0.05, -0.01
+"""A round that misses its batch waits a whole beat more. With these steps, one in six does."""
+_ANSWER_SHARE = 0.05
+"""Of a beat, for the answer to a call that leads to another."""
 _LASTING_BEATS = 8
 """A caller that has heard nothing for longer keeps no beat."""
 
@@ -43,6 +47,8 @@ class Pace(NamedTuple):
     """From one batch to the next. It is zero while there is no crowd."""
     next_seconds: float = 0
     """From now to the next batch."""
+    spare_seconds: float = 0
+    """From the arrival of the call that this answers to its batch."""
 
 
 class Beat:
@@ -75,32 +81,52 @@ class Beat:
         self._next = monotonic() + self._seconds
         return self._seconds
 
-    def pace(self) -> Pace:
-        return Pace(self._seconds, max(self._next - monotonic(), 0))
+    def next_seconds(self) -> float:
+        return max(self._next - monotonic(), 0)
+
+    def pace(self, spare_seconds: float = 0) -> Pace:
+        return Pace(self._seconds, self.next_seconds(), spare_seconds)
+
+
+class Phase:
+    """A caller's view of the beat."""
+
+    def __init__(self) -> None:
+        self.lasts_until = -inf
+        self._seconds, self._batch_at, self._lead = 0.0, 0.0, LEAST_LEAD
+
+    def hear(self, pace: Pace) -> None:
+        """A call that had more time to spare than its round's lead was too late for the batch before."""
+        if (now := monotonic()) < self.lasts_until:
+            has_missed = pace.spare_seconds > self._lead * self._seconds
+            step = _LEAD_AFTER_A_MISS if has_missed else _LEAD_AFTER_A_HIT
+            self._lead = min(max(self._lead + step, LEAST_LEAD), MOST_LEAD)
+        self._seconds, self.lasts_until = pace.seconds, now + _LASTING_BEATS * pace.seconds
+        self._batch_at = now + pace.next_seconds
+
+    def seconds_until(self, calls_after: int) -> float:
+        """Until a call should leave that leads to so many more, of which the last is to be in a batch."""
+        share = self._lead + calls_after * (self._lead + _ANSWER_SHARE)
+        return (self._batch_at - share * self._seconds - monotonic()) % self._seconds
 
 
 class Rounds:
-    """A caller's side."""
+    """The calls that leave at one point of the beat."""
 
-    def __init__(self, early_share: float) -> None:
-        self._early_share = early_share
-        self._seconds, self._due, self._lasts_until = 0.0, 0.0, -inf
+    def __init__(self, phase: Phase, calls_after: int) -> None:
+        self._phase, self._calls_after = phase, calls_after
         self._waiting: list[Callable[[], object]] = []
-
-    def hear(self, pace: Pace) -> None:
-        now = monotonic()
-        self._seconds, self._lasts_until = pace.seconds, now + _LASTING_BEATS * pace.seconds
-        self._due = now + pace.next_seconds - self._early_share * pace.seconds
 
     @property
     def has_beat(self) -> bool:
-        return monotonic() < self._lasts_until
+        return monotonic() < self._phase.lasts_until
 
     def join(self, send: Callable[[], object]) -> None:
         """Call `send` in the next round. With no beat, that is the next turn of the loop."""
         if not self._waiting:
-            if (now := monotonic()) < self._lasts_until:
-                asyncio.get_running_loop().call_later((self._due - now) % self._seconds, self._leave)
+            if self.has_beat:
+                seconds = self._phase.seconds_until(self._calls_after)
+                asyncio.get_running_loop().call_later(seconds, self._leave)
             else:
                 asyncio.get_running_loop().call_soon(self._leave)
         self._waiting.append(send)

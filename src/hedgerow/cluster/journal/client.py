@@ -18,7 +18,7 @@ from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers, Score
 from hedgerow.cluster.calls.traffic import waits
-from hedgerow.cluster.journal.beat import FOR_ANOTHER_CALL, FOR_THE_BATCH, HURRY, OLDEST_SECONDS, Rounds
+from hedgerow.cluster.journal.beat import HURRY, OLDEST_SECONDS, Phase, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
 from hedgerow.cluster.journal.lists import Lists
 from hedgerow.cluster.journal.protocol import (
@@ -88,7 +88,8 @@ class JournalRefs:
         """When the leader last answered a list of transactions or appends."""
         self._doubts = 0
         """Says which follower to ask about the leader next."""
-        self.rounds, self.early_rounds = Rounds(FOR_THE_BATCH), Rounds(FOR_ANOTHER_CALL)
+        self._phase = Phase()
+        self.rounds, self.early_rounds = Rounds(self._phase, 0), Rounds(self._phase, 1)
         self._age_seconds = 0.0
         """How long requests have lately been under way when they commit."""
         self.hurries: Callable[[], bool] = bool
@@ -157,8 +158,7 @@ class JournalRefs:
     ) -> list[int | None]:
         verdicts, pace = await self.call(method, request, attempts)
         self._proved_at = monotonic()
-        self.rounds.hear(pace)
-        self.early_rounds.hear(pace)
+        self._phase.hear(pace)
         return verdicts
 
     async def voting(self) -> Voting:

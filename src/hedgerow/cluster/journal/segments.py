@@ -1,7 +1,7 @@
 """What a member answers about the log. It passes the entries on as they are stored, and reads no object."""
 
-from collections.abc import Mapping
-from functools import lru_cache, partial
+from collections.abc import Callable, Mapping
+from functools import lru_cache
 from typing import TypeAlias
 
 import msgspec
@@ -10,7 +10,7 @@ from hedgerow.cluster.calls.serving import Prompt, Reply
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
-from hedgerow.cluster.journal.service import answer_list
+from hedgerow.cluster.journal.service import list_answerer
 from hedgerow.cluster.journal.vigil import punctual
 from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence
 from hedgerow.engine.incarnation import Incarnation, Replaced
@@ -42,7 +42,7 @@ class SegmentService:
         self._member = runner.member
         self._gathered: dict[tuple[bytes, Fence], list[_Append]] = {}
         """By the store's record and the fence that guard them."""
-        self._calls: list[tuple[Reply, list[int | None]]] = []
+        self._calls: list[tuple[Callable[[object], None], list[int | None]]] = []
 
     def prompts(self) -> Mapping[str, Prompt]:
         return punctual({APPEND.name: self._append, ENTRIES.name: self._entries})
@@ -58,7 +58,7 @@ class SegmentService:
             self._member.before_batch(self._number_all)
             self._runner.wake()
         numbers: list[int | None] = [None] * len(appends)
-        self._calls.append((reply, numbers))
+        self._calls.append((list_answerer(self._runner, reply), numbers))
         for at, (fence, segment) in enumerate(appends):
             self._gathered.setdefault((record, fence), []).append((segment, numbers, at))
 
@@ -71,8 +71,8 @@ class SegmentService:
                 if stop in (len(waiting), start + BLOCK) or size_bytes >= PART_BYTES:
                     self._number(record, fence, waiting[start:stop])
                     start, size_bytes = stop, 0
-        for reply, numbers in calls:
-            self._member.tell(partial(answer_list, self._runner, reply), numbers, len(numbers))
+        for answer, numbers in calls:
+            self._member.tell(answer, numbers, len(numbers))
 
     def _number(self, record: bytes, fence: Fence, part: list[_Append]) -> None:
         end = self._member.decided(records.LOG_END)

@@ -111,7 +111,7 @@ class Service:
         age_seconds, transactions = _TRANSACTIONS.decode(body)
         self._runner.beat.note(len(transactions), age_seconds)
         verdicts = list(starmap(self._member.decide, transactions))
-        self._member.tell(partial(answer_list, self._runner, reply), verdicts, len(verdicts))
+        self._member.tell(list_answerer(self._runner, reply), verdicts, len(verdicts))
         self._runner.wake()
 
     async def _leads(self, body: bytes) -> bytes:
@@ -143,8 +143,10 @@ async def _answer_in_pages(reply: Reply, view: object) -> None:
     reply([_ARRAY_32 + len(pages).to_bytes(4), *pages])
 
 
-def answer_list(runner: Runner, reply: Reply, verdicts: object) -> None:
-    answer(reply, verdicts if verdicts is FAILED else (verdicts, runner.beat.pace()))
+def list_answerer(runner: Runner, reply: Reply) -> Callable[[object], None]:
+    """Call it as the list arrives."""
+    spare_seconds = runner.beat.next_seconds()
+    return lambda it: answer(reply, it if it is FAILED else (it, runner.beat.pace(spare_seconds)))
 
 
 def answer(reply: Reply, result: object) -> None:
