@@ -155,6 +155,12 @@ def counting(runs: list[tuple[int, int]]) -> Light:
     return Light("int64", starts[-1], 8 * starts[-1], starts, offsets, memoryview(pages))
 
 
+def counted_ends(pages: bytes | bytearray | memoryview) -> list[int]:
+    """The first and the last number of each of some pages of `COUNTING_BYTES`."""
+    runs = _COUNTING_PAGE.iter_unpack(pages)
+    return [end for _, count, _, first in runs for end in (first, first + count - 1)]
+
+
 def _encode(array: pa.Array, width: int, page_bytes: int) -> tuple[int, list[int], list[int], memoryview]:
     buffers = array.buffers()
     offsets, data = b"" if width else buffers[1], buffers[-1] or b""

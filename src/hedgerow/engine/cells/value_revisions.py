@@ -11,7 +11,7 @@ Apart from that, a value may have a basis: see `staleness`.
 """
 
 from collections.abc import AsyncIterator, Sequence
-from itertools import product
+from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
@@ -34,8 +34,6 @@ from hedgerow.format.claims import (
     POSITION_BITS,
     Mask,
     claimed_addresses,
-    distinct,
-    joined,
     run_starts,
 )
 from hedgerow.format.derivations import BASIS, OWN
@@ -158,22 +156,29 @@ async def are_all_first(segments: Segments, segment: Segment) -> bool:
     return not segment.is_removal and len((await segments.header(segment)).columns) == len(segment.keys)
 
 
+async def firsts_among(segments: Segments, asked: dict[int, Segment]) -> set[int]:
+    """The numbers of those that `are_all_first`. Their headers are read together."""
+    await segments.headers([each for each in asked.values() if not each.is_removal])
+    return {number for number, each in asked.items() if await are_all_first(segments, each)}
+
+
 async def firsts_followed(segments: Segments, number: int, segment: Segment) -> I64:
     """If it only removes or replaces the values of some segments of first revisions, those, and else none."""
-    columns, found = (await segments.header(segment)).columns, []
+    columns, found = (await segments.header(segment)).columns, set[int]()
     if columns.keys() != {key + end for key in segment.keys for end in ("", LINK)}:
         return NO_SEGMENTS
     for name in (key + LINK for key in segment.keys):
-        starts, at = np.array(columns[name].starts), np.arange(segment.size)
-        if (np.diff(columns[name].offsets) == values.COUNTING_BYTES).all():  # The ends of each page tell all.
-            at = distinct(np.append(starts[:-1], starts[1:] - 1))
-        links = (await segments.take(at + (number << POSITION_BITS), {name: pa.int64()}))[name]
-        if (links := links.fill_null(0).to_numpy()).min() <= 0 or links.max() >= _AFTER_REMOVALS:
+        if all(stop - start == values.COUNTING_BYTES for start, stop in pairwise(columns[name].offsets)):
+            links = values.counted_ends(await segments.stored_pages(segment, columns[name]))
+        else:
+            read = (await segments.take(addresses_of(number, segment), {name: pa.int64()}))[name]
+            every = read.fill_null(0).to_numpy()
+            links = [int(every.min()), int(every.max()), *every[run_starts(every >> POSITION_BITS)].tolist()]
+        if min(links) <= 0 or max(links) >= _AFTER_REMOVALS:
             return NO_SEGMENTS
-        found.append((numbers := links >> POSITION_BITS)[run_starts(numbers)])
-    followed = await segments.entries(joined(found).tolist())
-    await segments.headers(followed.values())
-    are_first = all([await are_all_first(segments, each) for each in followed.values()])
+        found.update(link >> POSITION_BITS for link in links)
+    followed = await segments.entries(sorted(found))
+    are_first = len(await firsts_among(segments, followed)) == len(followed)
     return np.fromiter(followed, np.int64) if are_first else NO_SEGMENTS
 
 

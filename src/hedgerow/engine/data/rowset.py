@@ -55,7 +55,7 @@ class RowSet:
     def union(cls, sets: Sequence["RowSet"]) -> "RowSet":
         words = np.concatenate([np.zeros(0, np.int64), *(each.words for each in sets)])
         masks = np.concatenate([np.zeros(0, np.uint64), *(each.masks for each in sets)])
-        order = np.argsort(words)
+        order = np.argsort(words, kind="stable")  # It is quickest for sets that are in order.
         return cls._united(words[order], masks[order])
 
     @classmethod

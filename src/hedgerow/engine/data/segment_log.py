@@ -16,13 +16,14 @@ from hedgerow.engine.data.log_pages import (
     decode_block,
     find_blocks,
 )
+from hedgerow.engine.data.pages import read_spans
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims, decode_words
 from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.gathering import Get, gathered, get_many
+from hedgerow.storage.gathering import Get, gathered
 from hedgerow.storage.objects import Bytes, Objects, Span
 from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.storage.rereading import reread
@@ -174,7 +175,8 @@ class Log:
         """`all_claims`, for segments of values. Each machine is asked once for all that it has."""
         if any(each.stores_claims for each in segments):
             return await map_limited(self.all_claims, segments)
-        stored = await get_many(self._objects, [(each.object, each.words_span()) for each in segments])
+        spans = [(each.object, each.words_span(), each.words_checksum) for each in segments]
+        stored = await read_spans(self._objects, spans)
         return [decode_words(it.producer or "", words) for it, words in zip(segments, stored, strict=True)]
 
     async def is_lost(self, segment: Segment) -> bool:

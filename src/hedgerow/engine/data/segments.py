@@ -16,16 +16,15 @@ from hedgerow import values
 from hedgerow.engine.data import apart, row_sizes
 from hedgerow.engine.data.compacted import Compacted, Fact
 from hedgerow.engine.data.memo import Memo
-from hedgerow.engine.data.pages import Fetch, Pages, Visit
+from hedgerow.engine.data.pages import Fetch, Pages, Visit, read_spans
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, grouped, run_starts
 from hedgerow.format.payloads import APART
-from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
+from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, decode_type, encode_type, pages_span
 from hedgerow.format.states import check_of
-from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Local, Objects
 from hedgerow.storage.rereading import reread
 from hedgerow.util import room
@@ -161,7 +160,8 @@ class Segments:
         lacking = [segment for segment in segments if not found[segment.object]]
         for start in range(0, len(lacking), _SLAB_SEGMENTS):
             part = lacking[start : start + _SLAB_SEGMENTS]
-            stored = await get_many(self._objects, [(each.object, each.header_span()) for each in part])
+            spans = [(each.object, each.header_span(), each.header_checksum) for each in part]
+            stored = await read_spans(self._objects, spans)
             found.update(
                 zip((each.object for each in part), map(self._keep_header, part, stored), strict=True)
             )
@@ -176,6 +176,11 @@ class Segments:
         """Its columns' types as stored, which may be narrower than the schema's."""
         columns = (await self.header(segment)).columns
         return {name: decode_type(column.type) for name, column in columns.items() if name != APART}
+
+    async def stored_pages(self, segment: Segment, column: Column) -> Bytes:
+        """All of a short column's pages, as they are stored."""
+        pages = list(zip(column.offsets, column.offsets[1:], column.checksums, strict=False))
+        return await reread(self._objects.get, segment.object, pages_span(pages, segment.likely_bytes))
 
     async def row_columns(self, segment: Segment) -> Collection[str]:
         return segment.keys or (await self.header(segment)).columns.keys()

@@ -7,8 +7,8 @@ A segment that a version holds whole and uncontested has no rival there, so all 
 index tells which do.
 """
 
-from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,13 +22,14 @@ from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.keys import together
 from hedgerow.engine.drafting.patches import Patch
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, run_starts
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, run_starts
 from hedgerow.format.segment import LINK, MAX_ROWS, Segment
 from hedgerow.format.states import LIVE, MASKED, SEEN, is_unrivalled
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import map_limited
 
-_GROUPS_AT_ONCE = 16
+_GROUPS_A_BATCH = 16
+_BATCHES_AT_ONCE = 2
 _MANY_CLAIMS = 2048
 """A segment with more is scattered, and is erased by itself. Its removal is then its twin in the index."""
 
@@ -44,6 +45,17 @@ class Values(NamedTuple):
 
     def take(self, which: I64 | Mask) -> "Values":
         return self._replace(rows=self.rows[which], stored=self.stored[which])
+
+
+class _Group(NamedTuple):
+    """Segments of one kind, of which one removal could take the place."""
+
+    segments: dict[int, Segment]
+    is_whole: bool
+
+    @property
+    def any(self) -> Segment:
+        return next(iter(self.segments.values()))
 
 
 class Eraser(NamedTuple):
@@ -63,50 +75,66 @@ class Eraser(NamedTuple):
         is_whole = np.logical_and.reduce([is_unrivalled(await it.states(numbers)) for it in self.standing_in])
         if self.new_since:  # Whatever else it had for these cells would be a rival in a later version.
             is_whole &= await self.new_since.states(numbers) & (LIVE | SEEN) == 0
-        groups = _groups(segments, {*numbers[is_whole].tolist()})
-        await map_limited(lambda each: self._erase(*each), groups, _GROUPS_AT_ONCE)
-
-    async def _erase(self, group: dict[int, Segment], is_whole: bool) -> None:
-        await pace.give_way()
-        engine, one = self.draft.engine, next(iter(group.values()))
-        producer, keys = (
-            one.producer or "",
-            [key for key in one.keys if self.keys is None or key in self.keys],
-        )
-        claims = await engine.log.claims_of_values(list(group.values()))
-        claimed = zip(group, (RowSet.claimed(producer, each) for each in claims), strict=True)
-        rows = dict(sorted(claimed, key=lambda each: each[1].first))
-        await engine.segments.headers(group.values())
-        firsts = [
-            n for n, each in group.items() if await value_revisions.are_all_first(engine.segments, each)
+        by_producer: dict[str, list[_Group]] = {}
+        for group in _groups(segments, {*numbers[is_whole].tolist()}):
+            by_producer.setdefault(group.any.producer or "", []).append(group)
+        batches = [
+            (producer, groups[start : start + _GROUPS_A_BATCH])
+            for producer, groups in by_producer.items()
+            for start in range(0, len(groups), _GROUPS_A_BATCH)
         ]
+        await map_limited(lambda each: self._erase_batch(*each), batches, _BATCHES_AT_ONCE)
+
+    async def _erase_batch(self, producer: str, groups: list[_Group]) -> None:
+        """The groups share their reads and look-ups, which would cost more than storing their removals does."""
+        await pace.give_way()
+        engine = self.draft.engine
+        segments = {number: each for group in groups for number, each in group.segments.items()}
+        claims = await engine.log.claims_of_values(list(segments.values()))
+        every = RowSet.claimed(producer, Claims.of_all(claims))
+        words, masks = every.words, every.masks
+        bounds = pairwise([0, *accumulate(each.size for each in claims)])
+        rows = {n: RowSet(words[a:b], masks[a:b]) for n, (a, b) in zip(segments, bounds, strict=True)}
+        firsts = await value_revisions.firsts_among(engine.segments, segments)
         if self.draft.is_copied:  # A bare link could not say so.
-            firsts = []
+            firsts.clear()
+        doubted = await _without_whole({*self.standing_in, *filter(None, [self.new_since])}, words)
+        await map_limited(
+            lambda each: self._erase(producer, each, rows, firsts, doubted), groups, len(groups)
+        )
+
+    async def _erase(
+        self,
+        producer: str,
+        chosen: _Group,
+        all_rows: dict[int, RowSet],
+        firsts: set[int],
+        doubted: list[Version],
+    ) -> None:
+        """`firsts` are the segments of first revisions. Only the `doubted` versions may lack any of the rows."""
+        await pace.give_way()
+        group, one = chosen.segments, chosen.any
+        keys = [key for key in one.keys if self.keys is None or key in self.keys]
+        rows = {n: all_rows[n] for n in sorted(group, key=lambda n: all_rows[n].first)}
+        firsts = firsts.intersection(group)
         if (
-            is_whole
+            chosen.is_whole
             and len(firsts) == len(group)
             and all(a.last < b.first for a, b in pairwise(rows.values()))
         ):
             united = RowSet.union(list(rows.values()))
-            if await self._hold_all(united):
+            lacking = await _without_whole(doubted, united.words)
+            if all([(await version.holds(united.addresses)).all() for version in lacking]):
                 return await self._erase_whole(producer, keys, united, {n: group[n].size for n in rows})
         stored = [np.arange(group[number].size) + (number << POSITION_BITS) for number in rows]
         addresses = np.concatenate([each.addresses for each in rows.values()])
         found = Values(producer, keys, one.is_removal, addresses, np.concatenate(stored))
         found = found.take(np.argsort(addresses, kind="stable"))
-        is_erased = np.isin(found.stored >> POSITION_BITS, firsts)
+        is_erased = np.isin(found.stored >> POSITION_BITS, list(firsts))
         if firsts and (is_erased := is_erased & await self._are_erasable(found)).any():
             await self._erase_some(found.take(is_erased))
         if not is_erased.all():
             await self.otherwise(found.take(~is_erased))
-
-    async def _hold_all(self, rows: RowSet) -> bool:
-        holders = rows.words >> POSITION_BITS - 6
-        for version in {*self.standing_in, *filter(None, [self.new_since])}:
-            are_whole = await version.states(holders[run_starts(holders)]) & (LIVE | MASKED) == LIVE
-            if not (are_whole.all() or (await version.holds(rows.addresses)).all()):
-                return False
-        return True
 
     async def _erase_whole(self, producer: str, keys: list[str], rows: RowSet, sizes: dict[int, int]) -> None:
         """`sizes` are those of segments that are in the order of their rows.
@@ -114,11 +142,11 @@ class Eraser(NamedTuple):
         The index need not be asked. Any other rival of the removal is a later one of these, and knows them. So it is
         contested wherever it is held, and raises their shadows if it lands first.
         """
-        draft, numbers = self.draft, np.fromiter(sizes, np.int64)
-        draft.lose_whole(producer, keys, len(rows))
+        draft, numbers, count = self.draft, np.fromiter(sizes, np.int64), sum(sizes.values())
+        draft.lose_whole(producer, keys, count)
         if not (draft.conflicts.total or draft.clashes):
             links = values.counting([(number << POSITION_BITS, size) for number, size in sizes.items()])
-            columns = dict.fromkeys(keys, pa.nulls(len(rows))) | {key + LINK: links for key in keys}
+            columns = dict.fromkeys(keys, pa.nulls(count)) | {key + LINK: links for key in keys}
             await draft.keep(await draft.stage(producer, keys, columns, rows.claims(producer), True, numbers))
             await draft.watch(numbers)
 
@@ -146,17 +174,24 @@ class Eraser(NamedTuple):
             await patches.store(draft, producer, made)
 
 
-def _groups(segments: dict[int, Segment], whole: set[int]) -> Iterator[tuple[dict[int, Segment], bool]]:
-    """Those of a kind, as many at a time as one segment could take the place of, and whether they are `whole`."""
+async def _without_whole(versions: Iterable[Version], words: I64) -> list[Version]:
+    """The versions that do not hold whole every segment of rows in which one of these words lies."""
+    if not (versions := list(versions)):
+        return []
+    holders = (holders := words >> POSITION_BITS - 6)[run_starts(holders)]
+    return [each for each in versions if (await each.states(holders) & (LIVE | MASKED) != LIVE).any()]
+
+
+def _groups(segments: dict[int, Segment], whole: set[int]) -> Iterator[_Group]:
     filling: dict[tuple[object, bool], tuple[dict[int, Segment], int]] = {}
     for number, segment in sorted(segments.items()):
         if segment.claim_count > _MANY_CLAIMS:
-            yield {number: segment}, number in whole
+            yield _Group({number: segment}, number in whole)
             continue
         kind = (segment.producer, segment.keys, segment.is_removal), number in whole
         group, size = filling.get(kind, ({}, 0))
         if group and size + segment.size > MAX_ROWS:
-            yield group, number in whole
+            yield _Group(group, number in whole)
             group, size = {}, 0
         group[number], filling[kind] = segment, (group, size + segment.size)
-    yield from ((group, is_whole) for (_, is_whole), (group, _) in filling.items())
+    yield from (_Group(group, is_whole) for (_, is_whole), (group, _) in filling.items())
