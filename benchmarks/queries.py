@@ -134,8 +134,8 @@ def measure(store, corpus, name, path, only):
     def on_parquet(query):
         return db.sql(query.replace("samples", f"'{path}'")).fetchall()
 
-    def on_store(query):
-        db.register("samples", store.snapshot(name).to_dataset())
+    def on_store(query, **options):
+        db.register("samples", store.snapshot(name).to_dataset(**options))
         return db.sql(query).fetchall()
 
     def count_speaker():
@@ -153,9 +153,9 @@ def measure(store, corpus, name, path, only):
 
         return scan, f"""select id, duration from samples where "{key}" < {limit:.17e}::float"""
 
-    def mean(column):
+    def mean(column, **options):
         query = f"""select lang, avg("{column}" + {rng.random()}::double) from samples group by lang"""
-        return lambda: on_store(query), query
+        return lambda: on_store(query, **options), query
 
     def later(where):
         """The same filter again, and then after a commit of ten rows."""
@@ -175,6 +175,8 @@ def measure(store, corpus, name, path, only):
         "select_scattered_key": lambda: select("mos/a"),
         "mean_of_column": lambda: mean("duration"),
         "mean_of_scattered_key": lambda: mean("diar/b"),
+        "mean_of_column_by_dictionary": lambda: mean("duration", dictionaries=True),
+        "mean_of_scattered_key_by_dictionary": lambda: mean("diar/b", dictionaries=True),
     }
     for label in filter(only, queries):
         ours, theirs = [], []

@@ -143,11 +143,15 @@ class Snapshot:
         groups = map(filters.positions_in, self._passed(where).groups(None))
         return self.take(list(islice(chain.from_iterable(groups), rows)), columns)
 
-    def to_dataset(self) -> pyarrow.dataset.Dataset:
+    def to_dataset(self, *, dictionaries: bool = False) -> pyarrow.dataset.Dataset:
         """An Arrow dataset for DuckDB. Each query reads only the columns and rows that it needs.
 
         DuckDB passes comparisons with constants and `in` lists to the store. For `like` or a join, it reads
         the query's columns for every row.
+
+        With `dictionaries`, columns of text other than `id` are Arrow dictionaries. DuckDB sees the same text, and
+        groups by a column with few distinct values in a quarter of the time. It is off by default, since pyarrow
+        and pandas would show other types: turn it on for DuckDB. `journal/filters-that-skip.md` has the figures.
 
         SQL ignores case, so the dataset numbers names that differ only in case: `"Speaker#1"` and
         `"speaker#2"`.
@@ -162,9 +166,9 @@ class Snapshot:
         nanoseconds or a date that it takes for infinity, and for Polars, more seconds than fit as
         milliseconds.
         """
-        from hedgerow.client.reading.dataset import Dataset
+        from hedgerow.client.reading.dataset import Dataset, shown_schema
 
-        return Dataset(self)
+        return Dataset(self, shown_schema(self, dictionaries))
 
     def to_polars(self) -> polars.LazyFrame:
         """A `LazyFrame`. Each query reads only the columns and rows that it needs."""

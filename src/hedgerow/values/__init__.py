@@ -3,7 +3,7 @@
 Nothing here does I/O. Arrays must be valid: check those from outside with `validate(full=True)` first.
 """
 
-from hedgerow.values.assembly import Page, allocate, as_page, assemble
+from hedgerow.values.assembly import Page, allocate, as_dictionary, as_page, assemble
 from hedgerow.values.conversion import as_decimal, as_objects, as_rows, as_text, converted
 from hedgerow.values.expansion import (
     expanded_bytes,
@@ -80,6 +80,7 @@ __all__ = [
     "allocate",
     "as_array",
     "as_decimal",
+    "as_dictionary",
     "as_objects",
     "as_page",
     "as_rows",

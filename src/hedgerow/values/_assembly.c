@@ -322,7 +322,74 @@ done:
     return result;
 }
 
-static PyMethodDef methods[] = {{"assemble", assemble, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+#define MOST_DISTINCT 4096
+#define SLOT_BITS 14
+typedef struct { uint64_t word; int32_t size, first; } Entry; /* `word` is all of a value of up to 8 bytes. */
+
+/* Numbers values by their first appearance. Returns how many differ, or -1 if too many do, or too many hash alike. */
+static i64 number_values(const u8 *offsets, Bytes text, i64 count, int32_t *restrict codes, Entry *entries,
+                         uint16_t *slots) {
+    i64 distinct = 0, steps_left = 4 * count + MOST_DISTINCT;
+    for (i64 i = 0; i < count; i++) {
+        i64 start = offset_at(offsets, i), size = offset_at(offsets, i + 1) - start;
+        if (start < 0 || size < 0 || size > text.size - start) return -1;
+        const u8 *value = text.at + start;
+        uint64_t word = 0;
+        if (__builtin_expect(size < 8 && text.size - start >= 8, 1)) {
+            memcpy(&word, value, 8);
+            word &= (1ULL << 8 * size) - 1;
+        } else if (size >= 8) {
+            for (i64 at = 0; at < size; at += 8)
+                word = (word ^ word >> 29) * 0xBF58476D1CE4E5B9 + number(text, start + Py_MIN(at, size - 8), 8);
+        } else if (size) {
+            memcpy(&word, value, size);
+        }
+        u32 slot = (word + size) * 0x9E3779B97F4A7C15 >> (64 - SLOT_BITS), found;
+        for (; (found = slots[slot]); slot = (slot + 1) % (1 << SLOT_BITS)) {
+            Entry *known = entries + found - 1;
+            if (known->word == word && known->size == size &&
+                (size <= 8 || !memcmp(text.at + offset_at(offsets, known->first), value, size)))
+                break;
+            if (!steps_left--) return -1;
+        }
+        if (!found) {
+            if (distinct == MOST_DISTINCT) return -1;
+            entries[distinct] = (Entry){word, size, i};
+            slots[slot] = found = ++distinct;
+        }
+        codes[i] = found - 1;
+    }
+    return distinct;
+}
+
+static PyObject *encode(PyObject *module, PyObject *args) {
+    Py_buffer offsets, text, codes;
+    PyObject *firsts = NULL;
+    if (!PyArg_ParseTuple(args, "y*y*w*", &offsets, &text, &codes)) return NULL;
+    struct { Entry entries[MOST_DISTINCT]; uint16_t slots[1 << SLOT_BITS]; } *table = PyMem_Calloc(1, sizeof *table);
+    if (!table) {
+        PyErr_NoMemory();
+    } else if (offsets.len < codes.len + 4) {
+        PyErr_SetString(PyExc_ValueError, MALFORMED);
+    } else {
+        PyThreadState *unlocked = codes.len > UNLOCKED_BYTES ? PyEval_SaveThread() : NULL;
+        Bytes all = {text.buf, text.len};
+        i64 distinct = number_values(offsets.buf, all, codes.len / 4, codes.buf, table->entries, table->slots);
+        if (unlocked) PyEval_RestoreThread(unlocked);
+        firsts = distinct < 0 ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize(NULL, 4 * distinct);
+        for (i64 i = 0; firsts && i < distinct; i++)
+            memcpy(PyBytes_AS_STRING(firsts) + 4 * i, &table->entries[i].first, 4);
+    }
+    PyMem_Free(table);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&text);
+    PyBuffer_Release(&codes);
+    return firsts;
+}
+
+static PyMethodDef methods[] = {{"assemble", assemble, METH_VARARGS, NULL},
+                                {"encode", encode, METH_VARARGS, NULL},
+                                {NULL, NULL, 0, NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_assembly", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__assembly(void) { return PyModuleDef_Init(&definition); }

@@ -13,3 +13,5 @@ def assemble(
     allocate: Callable[[int], _Buffer],
     /,
 ) -> tuple[tuple[Any, ...], bool]: ...
+def encode(offsets: _Buffer, text: _Buffer, codes: _Buffer, /) -> bytes | None:
+    """Fill the 32-bit `codes`, and give the index at which each first occurs. None if too many values differ."""

@@ -64,6 +64,19 @@ def as_page(array: pa.Array) -> pa.Buffer:
     return pa.record_batch([array], [""]).serialize()
 
 
+def as_dictionary(text: pa.StringArray) -> pa.DictionaryArray:
+    """Several times as quick as Arrow's encoding. Where thousands of values differ, each row gets its own entry."""
+    codes = np.frombuffer(pa.allocate_buffer(4 * len(text)), np.int32)  # Arrow's pool reuses its pages.
+    entries = text.fill_null("") if text.null_count else text
+    _, offsets, data = entries.buffers()
+    if len(text) and (firsts := _assembly.encode(offsets[4 * entries.offset :], data or b"", codes)):
+        entries = entries.take(np.frombuffer(firsts, np.int32))
+    else:
+        codes = np.arange(len(text), dtype=np.int32)
+    are_null = text.is_null().to_numpy(zero_copy_only=False) if text.null_count else None
+    return pa.DictionaryArray.from_arrays(pa.array(codes, mask=are_null), entries, safe=False)
+
+
 def _array(t: pa.DataType, length: int, buffers: list[Any], levels: list[Any]) -> pa.Array:
     if isinstance(t, pa.BaseExtensionType):
         return t.wrap_array(_array(t.storage_type, length, buffers, levels))

@@ -14,7 +14,9 @@ import pyarrow.compute as pc
 import pytest
 from click.testing import CliRunner
 
+from hedgerow import values
 from hedgerow.cli import main
+from hedgerow.client.reading import streams
 from hedgerow.client.session import Session
 
 ROWS, CLIP_BYTES = 2000, 2000
@@ -52,9 +54,10 @@ def moved(monkeypatch):
     return sizes
 
 
-def test_duckdb(pin, moved):
+@pytest.mark.parametrize("dictionaries", [False, True])
+def test_duckdb(pin, moved, dictionaries):
     pushed, plain = duckdb.connect(), duckdb.connect()
-    pushed.register("samples", pin.to_dataset())
+    pushed.register("samples", pin.to_dataset(dictionaries=dictionaries))
     plain.register("samples", TABLE)
     for query, most_bytes in [
         ("select lang, count(*) from samples group by all order by all", NO_AUDIO),
@@ -70,6 +73,52 @@ def test_duckdb(pin, moved):
         moved.clear()
         assert pushed.sql(query).fetchall() == plain.sql(query).fetchall(), query
         assert sum(moved) <= most_bytes, query
+
+
+def test_dictionaries_that_differ_in_each_batch(store, n, monkeypatch):
+    monkeypatch.setattr(streams, "WINDOW_ROWS", 1)
+    branch, rng, parts = store.create_branch(n.main), np.random.default_rng(5), []
+    for part, distinct in enumerate([3, 3, 1, 40, 100_000, 3, 3, 3]):
+        words = [
+            None if it == 1 else "é" * (it % 7) + str(it + part) for it in rng.integers(distinct, size=6000)
+        ]
+        parts.append(
+            pa.table({"id": [f"{part}-{at}" for at in range(6000)], "word": words, "n": range(6000)})
+        )
+        branch.import_rows(parts[-1])
+    dataset, table = store.snapshot(n.main).to_dataset(dictionaries=True), pa.concat_tables(parts)
+    assert dataset.schema.types == [pa.string(), pa.int64(), pa.dictionary(pa.int32(), pa.string())]
+    assert dataset.to_table().select(table.column_names).cast(table.schema) == table
+    narrowed = pickle.loads(pickle.dumps(dataset.filter(pc.field("word") == "0")))
+    assert narrowed.schema == dataset.schema
+    assert narrowed.count_rows() == table["word"].to_pylist().count("0")
+    for threads in 1, 4:
+        pushed, plain = (duckdb.connect(config={"threads": threads}) for _ in range(2))
+        pushed.register("samples", dataset)
+        plain.register("samples", table)
+        for query in [
+            "select word, count(*), sum(n) from samples group by all",
+            "select id, word, typeof(word), length(word) from samples",
+            "select id from samples where word is null or word > 'é'",
+            "select word from samples where word in ('0', 'éé7') or word like '%99'",
+            "select word, count(*) from samples a join (from samples where n < 3) b using (word) group by all",
+        ]:
+            query += " order by all"
+            assert pushed.sql(query).fetchall() == plain.sql(query).fetchall(), query
+
+
+@pytest.mark.parametrize("distinct", [1, 300, 4096, 4097, 20_000])
+def test_text_as_a_dictionary(distinct):
+    rng = np.random.default_rng(distinct)
+    words = [
+        "\0" * (at % 19) + str(at // 19) * (at >= 19) + "x" * 8 * (at % 3 == 2) for at in range(distinct)
+    ]
+    text = pa.array(words).take(np.append(np.arange(distinct), rng.integers(distinct, size=9000)))
+    assert len(values.as_dictionary(text).dictionary) == (distinct if distinct <= 4096 else len(text))
+    with_nulls = pc.if_else(rng.random(len(text)) < 0.2, None, text)
+    for each in text, with_nulls, text[5:-3], with_nulls[13:], text[:0], pa.nulls(3, pa.string()):
+        (found := values.as_dictionary(each)).validate(full=True)
+        assert found.dictionary_decode() == each
 
 
 def test_polars(pin, moved):

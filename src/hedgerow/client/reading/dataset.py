@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 PLACEHOLDER = "\trow"
 """No column can have a tab in its name."""
 _FIRST_ROWS = 32
+_DICTIONARY = pa.dictionary(pa.int32(), pa.string())
 _NO_FILE = "/dev/null/a snapshot has no files: read it by scanner(), to_table() or to_batches()"
 
 
@@ -34,17 +35,24 @@ def stored_names(snapshot: "Snapshot") -> dict[str, str]:
     return dict(zip(DUCKDB.names(names := snapshot.schema.names), names, strict=True))
 
 
+def shown_schema(snapshot: "Snapshot", dictionaries: bool) -> pa.Schema:
+    types = (
+        _DICTIONARY
+        if dictionaries and field.type == pa.string() and field.name != "id"
+        else DUCKDB.type(field.type)
+        for field in snapshot.schema
+    )
+    return pa.schema(zip(stored_names(snapshot), types, strict=True))
+
+
 class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     """Every way to read it goes through `scanner`.
 
     Arrow's C++ cannot call that, so it is shown a file that cannot exist: it then fails, rather than finds no rows.
     """
 
-    def __init__(
-        self, snapshot: "Snapshot", where: pc.Expression | None = None, schema: pa.Schema | None = None
-    ) -> None:
-        format, types = ds.IpcFileFormat(), map(DUCKDB.type, snapshot.schema.types)
-        schema = schema or pa.schema(zip(stored_names(snapshot), types, strict=True))
+    def __init__(self, snapshot: "Snapshot", schema: pa.Schema, where: pc.Expression | None = None) -> None:
+        format = ds.IpcFileFormat()
         super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], schema, format)
         self._snapshot, self._where = snapshot, frozen(where)
         self.failures: deque[HedgerowError] = deque(maxlen=1)
@@ -52,14 +60,15 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._where is None:
-            return methodcaller("to_dataset"), (self._snapshot,)
-        return methodcaller("filter", self._where), (Dataset(self._snapshot),)
+            options = {"dictionaries": True} if _DICTIONARY in self.schema.types else {}
+            return methodcaller("to_dataset", **options), (self._snapshot,)
+        return methodcaller("filter", self._where), (Dataset(self._snapshot, self.schema),)
 
     def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> "Scanner":
         return Scanner(self._snapshot, self, columns, self._and(filter), options.get("batch_size"))
 
     def filter(self, expression: pc.Expression) -> "Dataset":
-        return Dataset(self._snapshot, self._and(expression))
+        return Dataset(self._snapshot, self.schema, self._and(expression))
 
     def _and(self, filter: pc.Expression | None) -> pc.Expression | None:
         if filter is None or self._where is None:
@@ -71,8 +80,8 @@ class Countable(Dataset):
     """It has a first column of nulls, to be hidden by a view. For `count(*)`, DuckDB reads a table's first column."""
 
     def __init__(self, snapshot: "Snapshot") -> None:
-        self._shown = Dataset(snapshot)
-        super().__init__(snapshot, None, self._shown.schema.insert(0, pa.field(PLACEHOLDER, pa.bool_())))
+        self._shown = Dataset(snapshot, shown_schema(snapshot, dictionaries=True))
+        super().__init__(snapshot, self._shown.schema.insert(0, pa.field(PLACEHOLDER, pa.bool_())))
         self.failures = self._shown.failures
 
     def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> Any:
@@ -178,10 +187,15 @@ class Scanner:
                 return pc.field(*path)
             found.append(stored.field(at).name)
             shown, stored = (values.storage_type(each.field(at).type) for each in (shown, stored))
-        return pc.field(*found) if shown == stored or shown.num_fields else pc.field(*found).cast(shown)
+        is_alike = shown in (stored, _DICTIONARY) or shown.num_fields
+        return pc.field(*found) if is_alike else pc.field(*found).cast(shown)
 
     def _project(self, table: pa.Table) -> pa.Table:
         table = DUCKDB.table(table, self._used)
+        for at, name in enumerate(self._used):
+            if self.dataset_schema.field(name).type == _DICTIONARY:
+                encoded = pa.chunked_array(map(values.as_dictionary, table[at].chunks), _DICTIONARY)
+                table = table.set_column(at, name, encoded)
         if isinstance(self._columns, dict):
             return ds.InMemoryDataset(table).to_table(columns=self._columns)
         return table.select(self._columns)
