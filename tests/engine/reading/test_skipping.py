@@ -88,6 +88,21 @@ def test_a_later_commit_tests_only_the_segments_that_changed(main, tested):
     assert tested(where) == (count, 10)
 
 
+def test_rows_added_to_the_last_span_are_counted_without_its_bits(main, tested, tmp_path, monkeypatch):
+    main.import_rows(rows(ROWS, 5))
+    assert tested("x == 3")[0] == len(range(3, ROWS + 5, 7))
+    main.import_rows(rows(ROWS + 5, 20))
+    with monkeypatch.context() as patch:
+        patch.setattr(Passing, "work", None)
+        assert tested("x == 3") == (len(range(3, ROWS + 25, 7)), 20)
+    main.import_rows(rows(ROWS + 25, SPAN))
+    wanted = list(range(3, ROWS + 25 + SPAN, 7))
+    snapshot = hedgerow.connect(tmp_path / "store").snapshot("main")
+    assert (
+        snapshot.take(range(snapshot.count(where="x == 3")), ["n"], where="x == 3")["n"].to_pylist() == wanted
+    )
+
+
 def test_the_commit_that_answered_first_may_have_been_collected(main, tested, tmp_path):
     store, where = hedgerow.connect(tmp_path / "store"), "field('p/x') == 1"
     main.attach("p", {"id": ["1"], "x": [1]})

@@ -101,6 +101,10 @@ class Answers:
         await self.board.claim(question, number)
         await self.board.put(question, number, part)
 
+    def turn(self, question: str) -> Turn:
+        """For a little work that only the current request wants."""
+        return Turn(self._turns, self._aside, question, caller_waits.get())
+
     async def part(self, question: str, number: int, work: Callable[[int], Awaitable[Part]]) -> Part:
         """`work` runs in `turns.current`, which ends it once all who asked for the part have gone."""
         key, waits = (question, number), caller_waits.get()

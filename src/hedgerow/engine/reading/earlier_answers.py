@@ -54,9 +54,15 @@ class Earlier:
     def shared_rows(self) -> int:
         return int((self.stops - self.starts).sum())
 
-    async def tallies(self, engine: Engine, span: int, rows: int) -> dict[int, int]:
-        """Those that are known for the spans that have the same rows in both commits. This one has so many `rows`."""
-        known = await engine.answers.tallies(self.question, -(-self.rows // span))
+    def is_prefix(self) -> bool:
+        """Whether all the other commit's rows are the first of this one, as after an import."""
+        return not self.shifts.any() and self.shared_rows() == self.stops[-1] == self.rows
+
+    async def own_tallies(self, engine: Engine, span: int) -> dict[int, int]:
+        return await engine.answers.tallies(self.question, -(-self.rows // span))
+
+    def unmoved(self, known: dict[int, int], span: int, rows: int) -> dict[int, int]:
+        """Those of its tallies whose spans have the same rows in both commits. This one has so many `rows`."""
         unmoved = self.shifts == 0
         return {
             number: known[number]

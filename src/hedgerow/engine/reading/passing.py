@@ -23,7 +23,7 @@ from hedgerow.engine.reading.earlier_answers import Earlier
 from hedgerow.engine.reading.scan_order import first_positions, held_positions
 from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.skipping import Skipper
-from hedgerow.errors import InvalidInput
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.filters import bits
 from hedgerow.filters.filter import Filter
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
@@ -37,6 +37,7 @@ _SPANS_AT_ONCE = 8
 _LEAST_GAP = 1 << 15
 """Fewer rows than this are quicker to test again than to read around."""
 _FEW_SPANS = 2
+_FEW_ADDED = 1 << 12
 _NEAR = 16
 """A commit that must test over one in this many of its rows or spans becomes the one that later commits start from."""
 _MEANING = 3
@@ -75,7 +76,7 @@ class Passing:
         starts, earlier = await self._start()
         self._is_checked |= bool(starts)  # Only a filter that suits these types leaves a hint.
         await self.check()
-        taken = await earlier.tallies(self._engine, self._span, rows) if earlier else {}
+        taken = await self._taken_over(earlier, known) if earlier else {}
         if self.parts - len(known | taken) > _FEW_SPANS or not taken:
             known |= dict.fromkeys((await self._skipper.empty_spans(self._span)).tolist(), 0)
         left = [number for number in range(self.parts) if number not in known and number not in taken]
@@ -116,18 +117,36 @@ class Passing:
 
     async def work(self, number: int) -> Part:
         await self.check()
-        rows, turn = self._rows(number), turns.current.get()
+        rows = self._rows(number)
         passed, untested = np.zeros(len(rows), bool), np.ones(len(rows), bool)
         if earlier := (await self._start())[1]:
             await earlier.fill(self._engine, self._span, rows, passed, untested)
         await self._skipper.rule_out(rows, untested)
-        for done, stop in _stretches(untested):
-            while done < stop:
-                if turn.is_over():
-                    await turn.renew()
-                async for mask in self._masks(rows[done:stop], turn):
-                    passed[done : (done := done + len(mask))] = mask
+        for start, stop in _stretches(untested):
+            passed[start:stop] = await self._test(rows[start:stop])
         return Part(int(np.count_nonzero(passed)), bits.encode(passed))
+
+    async def _taken_over(self, earlier: Earlier, known: dict[int, int]) -> dict[int, int]:
+        """The tallies that follow from another commit's. A few rows added to its last span need none of its bits."""
+        theirs, rows = await earlier.own_tallies(self._engine, self._span), self._version.manifest.rows
+        taken, last = earlier.unmoved(theirs, self._span, rows), earlier.rows // self._span
+        added = range(earlier.rows, self._rows(last).stop)
+        if 0 < len(added) <= _FEW_ADDED and last in theirs and last not in known and earlier.is_prefix():
+            try:
+                async with self._engine.answers.turn(self.name):
+                    taken[last] = theirs[last] + int(np.count_nonzero(await self._test(added)))
+            except turns.Unwanted:
+                raise Unavailable("the client has stopped waiting") from None
+        return taken
+
+    async def _test(self, rows: range) -> Mask:
+        passed, done, turn = np.zeros(len(rows), bool), 0, turns.current.get()
+        while done < len(rows):
+            if turn.is_over():
+                await turn.renew()
+            async for mask in self._masks(rows[done:], turn):
+                passed[done : (done := done + len(mask))] = mask
+        return passed
 
     async def _part(self, number: int) -> Part:
         return await self._engine.answers.part(self.name, number, self.work)

@@ -23,7 +23,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.filters import statistics
 from hedgerow.filters.bits import SPAN_ROWS, are_narrow
 from hedgerow.filters.filter import Filter
-from hedgerow.format.claims import I64, Mask
+from hedgerow.format.claims import I64, NO_SEGMENTS, Mask, among
 from hedgerow.format.segment import Segment, encode_type
 from hedgerow.format.states import CHECK_SHIFT, ROWS
 from hedgerow.util.tasks import map_eagerly, offload
@@ -45,6 +45,8 @@ class Skipper:
         types = {name: type for name, type in types.items() if name != "payload"}
         self._version, self._skipping = version, filter.skipping(pa.schema(types))
         self._columns = {name: _Column(engine, name, types[name]) for name in self._skipping.columns}
+        self._summarized = self._ruled_out = NO_SEGMENTS
+        """The segments for which `empty_spans` had all the statistics, and those in which no row passes."""
 
     async def empty_spans(self, span: int) -> I64:
         """The spans in which no row passes, by the statistics that there are. It reads no rows."""
@@ -53,7 +55,10 @@ class Skipper:
             return np.zeros(0, np.int64)
         rows = self._version.manifest.rows
         held = await held_between(self._version, range(rows))
-        held = held.take(await self._may_pass(held, found))
+        may_pass, names = await self._may_pass(held, found), _names(held)
+        are_summarized = [among(names, each["segment"].to_numpy()) for each in found.values()]
+        self._summarized = held.numbers[np.logical_and.reduce(are_summarized)]
+        self._ruled_out, held = held.numbers[~may_pass], held.take(may_pass)
         ends = (held.firsts // span, (held.firsts + (held.states & ROWS) - 1) // span + 1)
         opened, closed = (np.bincount(each, minlength=-(-rows // span) + 1) for each in ends)
         return np.flatnonzero(np.cumsum(opened - closed)[:-1] == 0)
@@ -66,10 +71,13 @@ class Skipper:
         starts = np.maximum(held.firsts - rows.start, 0)
         wanted = np.logical_or.reduceat(untested, starts) & (held.states & ROWS >= LEAST_ROWS)
         wanted &= held.states >> CHECK_SHIFT != 0
-        if wanted.any():
+        if among(held.numbers[wanted], self._summarized).all():
+            may_pass = ~among(held.numbers, self._ruled_out)
+        else:
             number = rows.start // SPAN_ROWS
             found = {name: await it.of(number, held.take(wanted)) for name, it in self._columns.items()}
-            untested &= np.repeat(await self._may_pass(held, found), np.diff(starts, append=len(rows)))
+            may_pass = await self._may_pass(held, found)
+        untested &= np.repeat(may_pass, np.diff(starts, append=len(rows)))
 
     async def _may_pass(self, held: Held, found: dict[str, pa.RecordBatch]) -> Mask:
         def judge() -> Mask:
