@@ -284,6 +284,17 @@ def test_parquet_is_refused_where_nothing_above_it_may_be_seen(plain, bucket, fo
     assert import_corpus(plain.store, f"{bucket.root}/{folder}", "main", skip=["_delta_log"]).added == 1
 
 
+@pytest.mark.parametrize(
+    "log", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"]
+)
+@pytest.mark.parametrize("skip", [["_*", ".*", "meta*"], ["*.json", "*.properties"]])
+def test_only_its_very_name_skips_a_log(plain, source, log, skip):
+    source.put({log: "{}", "data/t.parquet": parquet(id=["a"], payload=[A])})
+    with pytest.raises(InvalidInput, match="is a table of"):
+        import_corpus(plain.store, source.root, "main", skip=skip)
+    assert attempt(plain, source, "", "main", skip=[log.partition("/")[0]])[1]
+
+
 def test_no_other_bucket_is_searched_for_a_tables_log(plain, bucket):
     bucket.put({"x/t.parquet": parquet(id=["a"], payload=[A])})
     asked = []

@@ -21,7 +21,7 @@ from hedgerow.errors import InvalidInput
 # Lists a corpus's folders, and finds files in them whatever their letter case. In a mirror, it asks the bucket.
 
 _ANY_LOG = "_delta_log"
-"""To skip this very name is to look for no table's log. A pattern such as `_*` hides only the logs that it fits."""
+"""To skip this very name is to look for no table's log. A pattern such as `_*` or `.*` hides none."""
 _TABLE_LOGS = {
     "_delta_log": ("Delta Lake", r".*\.(json|parquet)"),
     ".hoodie": ("Hudi", r"hoodie\.properties"),
@@ -156,7 +156,7 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     unseen = None
     for folder in sorted(above):
         for name, (kind, pattern) in _TABLE_LOGS.items():
-            if is_skipped(folder, name, options):
+            if name in options.skip:
                 continue
             if is_log := _is_log(folder / name, pattern):
                 raise InvalidInput(
@@ -174,10 +174,7 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
 def _is_log(folder: Path, pattern: str) -> bool | None:
     """None if we may not look."""
     try:
-        show(folder)
-        return any(
-            re.fullmatch(pattern, each) for each in versions.patiently(folder, lambda: os.listdir(folder))
-        )
+        return any(re.fullmatch(pattern, each) for each in _every_name(folder))
     except PermissionError:
         return None
     except OSError:
@@ -186,11 +183,17 @@ def _is_log(folder: Path, pattern: str) -> bool | None:
 
 def names_in(folder: Path) -> list[str]:
     """Of a folder outside the corpus, which may be absent or someone else's. Skipped files are among them."""
-    skipped = found[0].skipped.get(f"{found[1]}/", []) if (found := mirror.of(folder)) else []
     with suppress(OSError):
-        show(folder)
-        return list(dict.fromkeys([*versions.patiently(folder, lambda: os.listdir(folder)), *skipped]))
+        return _every_name(folder)
     return []
+
+
+def _every_name(folder: Path) -> list[str]:
+    names = found[0].skipped.get(f"{found[1]}/", []) if (found := mirror.of(folder)) else []
+    show(folder)
+    if names and not folder.exists():  # A mirror has no folder for files that were all skipped.
+        return names
+    return list(dict.fromkeys([*versions.patiently(folder, lambda: os.listdir(folder)), *names]))
 
 
 def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
