@@ -1,9 +1,13 @@
 """Splits by `bucket`, and removals by a filter."""
 
+import asyncio
+
 import pyarrow as pa
 import pytest
 
+import hedgerow
 from hedgerow import Conflict, InvalidInput, NotFound, OpIdReused
+from hedgerow.engine.undoing import undo
 
 
 def rows(numbers):
@@ -46,6 +50,31 @@ def test_a_filter_withdraws_rows_with_their_keys_in_one_commit(store, n, main):
         main.import_rows(rows([10]))
     store.revert(commit.id, n.main)
     assert sorted(values(store.snapshot(n.main))) == sorted(values(store.snapshot(before.id)))
+
+
+@pytest.mark.parametrize(
+    ("rival", "left"),
+    [
+        (lambda main: main.import_rows({"id": ["c"], "speaker": ["gone"]}), ["b"]),
+        (lambda main: main.import_rows({"id": ["b"], "speaker": ["gone"]}, replace=True), []),
+        (lambda main: main.attach("p", {"id": ["b"], "k": [0]}, replace=True), []),
+        (lambda main: main.attach("p", {"id": ["a"], "k": [1]}, replace=True), ["a", "b"]),
+    ],
+)
+def test_a_removal_takes_the_rows_that_pass_where_it_lands(tmp_path, monkeypatch, rival, left):
+    store, landed, take_away = hedgerow.connect(str(tmp_path)), [], undo._take_away
+    main = store.create_branch("main")
+    main.import_rows({"id": ["a", "b"], "speaker": ["s", "s"]})
+    main.attach("p", {"id": ["a", "b"], "k": [0, 1]})
+
+    async def overtaken(*arguments, **options):
+        if not landed:
+            landed.append(await asyncio.to_thread(rival, main))
+        await take_away(*arguments, **options)
+
+    monkeypatch.setattr(undo, "_take_away", overtaken)
+    assert main.remove(where="speaker == 'gone' or field('p/k') == 0").parents == (landed[0].id,)
+    assert values(store.snapshot("main")) == left
 
 
 def test_a_retry_takes_no_further_rows(store, n, main):

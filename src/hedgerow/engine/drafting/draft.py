@@ -133,7 +133,7 @@ class Draft:
         self.rests_on_values_of: set[str] = set()
         """The producers none of whose values may change, whether or not their rows show."""
         self.rests_on_history = False
-        """Whether it matters by which routes the branch has its withdrawals. It then lands only on this very head."""
+        """Whether it lands only on this very head, as when a filter or the routes of withdrawals decide."""
         self.rests_on_gaps: set[str] = set()
         """The keys that must stay absent from cells which it does not change."""
         self.detached: Detached | None = None

@@ -60,8 +60,9 @@ async def remove(
 
 
 async def remove_where(attempt: Attempt, branch: str, where: bytes) -> Commit:
-    """Withdraw the rows that pass at the head that the draft begins from."""
+    """Withdraw the rows that pass. Any other commit may change which those are, so it lands only on this head."""
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    draft.rests_on_history = True
     passing = await Passing.of(engine, attempt.branch(branch)[0].head, draft.target, where)
     found: list[pa.Array] = []
 
