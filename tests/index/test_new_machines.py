@@ -44,7 +44,7 @@ class Zone:
             folder = folders.prepare(node := self.node(f"node{at}"), HISTORY, held)
             self.shards[node.name] = shard = Shard(folder, self.log, held, **options)
             self.copiers[node.name] = Copier(
-                self.shelf.catalog, held, shard, folder, SimpleNamespace(own=held)
+                self.shelf.catalog, held, shard, folder, SimpleNamespace(own=held), lambda: True
             )
             await shard.advance()
 

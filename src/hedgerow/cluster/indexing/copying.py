@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from itertools import repeat, takewhile
@@ -41,12 +42,21 @@ logger = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(self, catalog: Catalog, slots: Slots, shard: Shard, folder: Path, fellows: Fellows) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        slots: Slots,
+        shard: Shard,
+        folder: Path,
+        fellows: Fellows,
+        is_level: Callable[[], bool],
+    ) -> None:
+        """`is_level` says whether the shard has read the log's tail."""
         self._catalog, self._slots, self._shard, self._folder = catalog, slots, shard, folder
         self._downloads: list[Download] = []
         self._tries, self._faults = Counter[str](), Counter[str]()
         self._lanes, self._now = Lanes(), asyncio.get_running_loop().time
-        self._fellows = fellows
+        self._fellows, self._is_level = fellows, is_level
         self._lacks_own_slots = False
         self._pressing_seconds = {True: _PRESSING_SECONDS, False: _PRESSING_SECONDS}
         """What is left of them, by whether it has runs to fill."""
@@ -146,7 +156,9 @@ class Copier:
         try:
             while self._downloads or self._copies:
                 await self._fellows.deal(last, size_bytes)
-                is_urgent = self._lacks_own_slots and not self._fellows.has_whole_one
+                is_urgent = (
+                    self._lacks_own_slots or not self._is_level()
+                ) and not self._fellows.has_whole_one
                 if is_urgent and self._pressing_seconds[is_filling := bool(self._downloads)] > 0:
                     self._pressing_seconds[is_filling] -= _DEALING_SECONDS
                     spawn(self._fellows.hold_up_repair())

@@ -21,6 +21,8 @@ _PASSED_BYTES = 32 << 20
 _KNOWN_ENTRIES = 16 * BLOCK
 _ROUND_ENTRIES = 8 * BLOCK
 """A round waits for its slowest read, so one who is far behind takes this many at once."""
+_FEW_ENTRIES = BLOCK // 4
+"""A read that gives fewer has probably come to the log's end."""
 _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
 _IDLE_GRACE_SECONDS = 1
@@ -95,6 +97,8 @@ class HearingFeed(Feed):
             self._is_outdated = False
         if count < BLOCK and upto - first > _ROUND_ENTRIES:
             await self._read_blocks(range(first, first + _ROUND_ENTRIES, BLOCK))
+        elif not self.is_live and count < _ROUND_ENTRIES // 2:
+            await self._read_ahead(first + count, first + _ROUND_ENTRIES, upto)
         elif not count or (first + count <= upto and count < BLOCK):
             for number, entry in enumerate(await super().entries(first + count, upto), first + count):
                 self.learn(number, entry)
@@ -108,6 +112,15 @@ class HearingFeed(Feed):
             if it and not self._heard.get(it.object) and count_in(it, self._slots):
                 return number - first if self._patience(number) > 0 else len(entries)
         return len(entries)
+
+    async def _read_ahead(self, start: int, stop: int, upto: int) -> None:
+        """While it catches up. The helpers can then read the whole tail at once, and not a round at a time."""
+        while start < stop:
+            for number, entry in enumerate(entries := await super().entries(start, upto), start):
+                self.learn(number, entry)
+            if len(entries) < _FEW_ENTRIES:
+                return
+            start += len(entries)
 
     async def _read_blocks(self, starts: range) -> None:
         async def read(start: int) -> None:

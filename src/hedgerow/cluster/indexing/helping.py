@@ -47,6 +47,10 @@ class Helpers:
         self._kept: Cache[Bytes] = Cache(_KEPT_BYTES)
         self._forgetting: asyncio.TimerHandle | None = None
 
+    def lists_ahead(self) -> int:
+        """A list waits for its slowest read, which is long on full links. The more helpers, the less each has of it."""
+        return max(_LISTS_AHEAD, sum(it.index for it in self._peers.live.nodes.values()) * 3 // 4)
+
     async def ask(self, segments: Mapping[int, Segment], slots: Slots) -> dict[str, bytes]:
         """By object, the squeezed claims of as many as the others could read."""
         found: dict[str, bytes] = {}
@@ -135,7 +139,7 @@ class Orders:
         self._place(self._unplaced(due))
         orders = {self._placed.pop(name): None for name in {it.object: None for it in due.values()}}
         if len(due) > _OWN_SEGMENTS:
-            room = max(0, _LISTS_AHEAD - len({*self._placed.values()}))
+            room = max(0, self._helpers.lists_ahead() - len({*self._placed.values()}))
             for segments in islice(_in_lists(self._unplaced(later)), room):
                 self._place(segments)
         return {name: claims for order in orders for name, claims in (await order).items()}
@@ -150,7 +154,7 @@ class Orders:
 
 
 def _in_lists(segments: Mapping[int, Segment]) -> Iterator[dict[int, Segment]]:
-    """Only full ones, and without twins."""
+    """Without twins, or a last few that a holder would read by itself."""
     found, signatures, claims = {}, set(), 0
     for number, segment in segments.items():
         if (signed := signature(segment)) not in signatures:
@@ -159,6 +163,8 @@ def _in_lists(segments: Mapping[int, Segment]) -> Iterator[dict[int, Segment]]:
         if claims >= _LIST_CLAIMS or len(found) >= _LIST_SEGMENTS:
             yield found
             found, claims = {}, 0
+    if len(found) > _OWN_SEGMENTS:
+        yield found
 
 
 async def _stragglers(calls: set[asyncio.Task[None]]) -> set[asyncio.Task[None]]:

@@ -40,6 +40,7 @@ class Holding:
         fellows: Fellows,
     ) -> None:
         self.folder = folders.prepare(peers.live.me, history, slots)
+        self._share = slots
         is_sparse, slots = slots == ARCHIVE, slots or ALL
         self.feed = HearingFeed(log, slots, helpers)
         self.shard = SharingShard(
@@ -54,7 +55,7 @@ class Holding:
         )
         self.answerer = answering.Answerer(self.feed, self.shard)
         self._slots, self._catalog = slots, catalog
-        self._copier = Copier(catalog, slots, self.shard, self.folder, fellows)
+        self._copier = Copier(catalog, slots, self.shard, self.folder, fellows, lambda: self.feed.is_live)
         self._now = asyncio.get_running_loop().time
         self._furthest, self._next_copy = 0, 0.0
         self._may_copy = True
@@ -88,7 +89,7 @@ class Holding:
     async def follow(self) -> None:
         """Keep up with the log between questions, so that the shard can take over from another zone's at once."""
         warming, began, is_starting = None, self._now(), True
-        logger.info("the index holds the share %08x", self._slots)
+        logger.info("the index holds the share %08x", self._share)
         try:
             while True:
                 before = self.shard.position
@@ -104,7 +105,7 @@ class Holding:
                     is_starting, seconds = False, self._now() - began
                     logger.info(
                         "the index's share %08x is at the log's end, segment %d, after %.1f s",
-                        self._slots,
+                        self._share,
                         self.shard.position,
                         seconds,
                     )
