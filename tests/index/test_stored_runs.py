@@ -242,6 +242,25 @@ def test_emptied_holders_keep_their_thirds_and_hold_up_repair(simulate, monkeypa
     simulate(story)
 
 
+def test_a_long_tail_waits_for_slow_objects_once_and_not_in_each_round(simulate, monkeypatch):
+    async def story(network):
+        async def slowly(*arguments, real=network.packed_claims):
+            await asyncio.sleep(1)
+            return await real(*arguments)
+
+        monkeypatch.setattr(storing, "LEAST_SEGMENTS", 10_000)
+        front = network.front()
+        await asyncio.gather(*(network.write(front, [it], dies=True) for it in range(2500)))
+        network.packed_claims = slowly
+        empty(network, names := list(network.machines))
+        network.boot(*names)
+        await network.write(network.front(), [7])
+        assert 1 < network.slowest < 3
+
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 4096)
+    simulate(story)
+
+
 def test_a_holder_waits_for_another_while_that_gets_further(simulate, monkeypatch):
     async def story(network):
         await fill(network, 200, rows=100)
