@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from hedgerow.engine.drafting import draft, preparing
+from hedgerow.engine.drafting import draft
 from hedgerow.engine.merging import bulk
+from hedgerow.engine.operations import preparing
 from hedgerow.format import tree
 
 IN_BULK = [

@@ -5,7 +5,7 @@ from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
 from copy import deepcopy
 from operator import methodcaller
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -15,13 +15,11 @@ from pyarrow.fs import LocalFileSystem
 from hedgerow import values
 from hedgerow.client.reading import failing
 from hedgerow.client.reading.dialects import DUCKDB, exact_for_duckdb
+from hedgerow.client.reading.readable import Snapshot
 from hedgerow.client.reading.streams import BATCH_ROWS
 from hedgerow.errors import HedgerowError
 from hedgerow.filters import frozen, parse
 from hedgerow.filters.comparisons import UNKNOWN
-
-if TYPE_CHECKING:
-    from hedgerow.client.snapshot import Snapshot
 
 PLACEHOLDER = "\trow"
 """No column can have a tab in its name."""
@@ -30,12 +28,12 @@ _DICTIONARY = pa.dictionary(pa.int32(), pa.string())
 _NO_FILE = "/dev/null/a snapshot has no files: read it by scanner(), to_table() or to_batches()"
 
 
-def stored_names(snapshot: "Snapshot") -> dict[str, str]:
+def stored_names(snapshot: Snapshot) -> dict[str, str]:
     """The snapshot's name for each column of its dataset."""
     return dict(zip(DUCKDB.names(names := snapshot.schema.names), names, strict=True))
 
 
-def shown_schema(snapshot: "Snapshot", dictionaries: bool) -> pa.Schema:
+def shown_schema(snapshot: Snapshot, dictionaries: bool) -> pa.Schema:
     types = (
         _DICTIONARY
         if dictionaries and field.type == pa.string() and field.name != "id"
@@ -51,7 +49,7 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
     Arrow's C++ cannot call that, so it is shown a file that cannot exist: it then fails, rather than finds no rows.
     """
 
-    def __init__(self, snapshot: "Snapshot", schema: pa.Schema, where: pc.Expression | None = None) -> None:
+    def __init__(self, snapshot: Snapshot, schema: pa.Schema, where: pc.Expression | None = None) -> None:
         format = ds.IpcFileFormat()
         super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], schema, format)
         self._snapshot, self._where = snapshot, frozen(where)
@@ -79,7 +77,7 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
 class Countable(Dataset):
     """It has a first column of nulls, to be hidden by a view. For `count(*)`, DuckDB reads a table's first column."""
 
-    def __init__(self, snapshot: "Snapshot") -> None:
+    def __init__(self, snapshot: Snapshot) -> None:
         self._shown = Dataset(snapshot, shown_schema(snapshot, dictionaries=True))
         super().__init__(snapshot, self._shown.schema.insert(0, pa.field(PLACEHOLDER, pa.bool_())))
         self.failures = self._shown.failures
@@ -116,7 +114,7 @@ class Scanner:
 
     def __init__(
         self,
-        snapshot: "Snapshot",
+        snapshot: Snapshot,
         dataset: Dataset,
         columns: Any,
         where: pc.Expression | None,

@@ -4,7 +4,6 @@ Polars evaluates a query's filter itself, since Arrow would order NaN otherwise.
 """
 
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 import polars as pl
 import pyarrow as pa
@@ -14,15 +13,13 @@ from polars.io.plugins import register_io_source
 from hedgerow.client.reading import scans
 from hedgerow.client.reading.dialects import POLARS
 from hedgerow.client.reading.filters import Stretch
+from hedgerow.client.reading.readable import Snapshot
 from hedgerow.filters.bits import SPAN_ROWS
-
-if TYPE_CHECKING:
-    from hedgerow.client.snapshot import Snapshot
 
 _ID = pl.col("id")
 
 
-def lazy_frame(snapshot: "Snapshot") -> pl.LazyFrame:
+def lazy_frame(snapshot: Snapshot) -> pl.LazyFrame:
     def frames(
         columns: list[str] | None, predicate: pl.Expr | None, limit: int | None, _: int | None
     ) -> Iterator[pl.DataFrame]:
@@ -37,7 +34,7 @@ def _frame(rows: pa.RecordBatch | pa.Table) -> pl.DataFrame:
 
 
 def _read(
-    snapshot: "Snapshot", names: list[str], predicate: pl.Expr | None, limit: int | None
+    snapshot: Snapshot, names: list[str], predicate: pl.Expr | None, limit: int | None
 ) -> Iterator[pl.DataFrame]:
     """`limit` counts rows before the filter."""
     source, stop = snapshot._source, snapshot.count() if limit is None else min(limit, snapshot.count())

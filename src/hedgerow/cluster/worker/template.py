@@ -22,7 +22,6 @@ from hedgerow.cluster.worker.huge_pages import note_huge_pages
 MODULES = (
     "hedgerow.cluster.worker.roles",
     "hedgerow.client.http.connection",
-    "hedgerow.engine.writing.absorbing",
     "hedgerow.filters.filter",
 )
 """The roles, and what they import on first use. By then, another release may have been installed."""

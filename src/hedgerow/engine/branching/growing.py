@@ -3,9 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from hedgerow.engine.drafting.preparing import store_nodes
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.operations.preparing import store_nodes
 from hedgerow.format import tree
 from hedgerow.format.claims import I64
 from hedgerow.format.pack import Manifest, Node, Pointer

@@ -28,11 +28,11 @@ from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.address_set import AddressSet
 from hedgerow.engine.data.rowset import RowSet
-from hedgerow.engine.drafting.preparing import PACK_BYTES
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after, set_back_after
 from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.operations.preparing import PACK_BYTES
 from hedgerow.errors import Unavailable
 from hedgerow.format import facts, masks, tree
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, among, claimed_addresses, distinct, joined

@@ -31,13 +31,13 @@ from hedgerow.engine.data.segments import Kind, Types
 from hedgerow.engine.drafting import column_types, staging
 from hedgerow.engine.drafting.conflicts import Conflicts, type_conflict
 from hedgerow.engine.drafting.landing_order import MOST_DATES, LandingOrder, idle_claims
-from hedgerow.engine.drafting.preparing import prepare
 from hedgerow.engine.drafting.staging import Staged
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
-from hedgerow.errors import HedgerowError
+from hedgerow.engine.operations.preparing import prepare
+from hedgerow.errors import HedgerowError, InvalidInput
 from hedgerow.format import masks
 from hedgerow.format.change import Change, Counts, Plan, Premises, attaches_of
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
@@ -45,11 +45,13 @@ from hedgerow.format.derivations import Derivation
 from hedgerow.format.detaches import Detached
 from hedgerow.format.notes import Notes
 from hedgerow.format.pack import Pointer
+from hedgerow.format.payloads import APART
 from hedgerow.format.records import DATE_PRODUCER
 from hedgerow.format.segment import Segment, decode_type, encode_type
 from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
 from hedgerow.storage.urgency import putting_urgently
 from hedgerow.util.tasks import map_limited
+from hedgerow.values import Columns
 
 _MOST_REPLAYED_SEGMENTS = 128
 """A plan that names more segments is not kept in its commit for a merge to reuse."""
@@ -628,3 +630,25 @@ async def propose(engine: Engine, proposal: Proposal) -> Commit:
     if (commit := await engine.committer.land(proposal)) is None:
         raise Stale
     return commit
+
+
+async def begin_write(attempt: Attempt, branch: str, columns: Columns, prefix: str) -> Draft:
+    """The draft of an import or attach. It refuses a column whose type does not fit the branch's."""
+    draft = await Draft.begin(attempt, branch)
+    draft.order.kind = "write"
+    types = {prefix + name: column.type for name, column in columns.items() if name != APART}
+    for column in draft.target.widened({name: encode_type(type) for name, type in types.items()})[1]:
+        ours, theirs = draft.target.type(column), types[column]
+        raise InvalidInput(f"the column {column!r} is {ours} on {branch!r}, but {theirs} in this write")
+    draft.types.update(types)
+    return draft
+
+
+def gain_rows(draft: Draft, schema: pa.Schema, count: int) -> None:
+    for column in schema:
+        if column.name != APART:
+            draft.gain(column.name, column.type, count)
+
+
+def arrays(table: pa.Table) -> dict[str, pa.Array]:
+    return {name: values.canonical(table[name]) for name in table.column_names}

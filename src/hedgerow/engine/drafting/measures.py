@@ -13,8 +13,8 @@ from hedgerow.api.limits import IMPORTER, MEASURES, SUPERSEDES, key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.core import Engine
-from hedgerow.engine.drafting import keys, moves, rows
-from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.drafting import keys, moves
+from hedgerow.engine.drafting.draft import Draft, arrays
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.claims import (
@@ -41,7 +41,7 @@ async def join(draft: Draft, measured: Intake, policy: Policy) -> None:
     engine, now, unchanged = draft.engine, await draft.so_far(), draft.counts.unchanged
     for start in range(0, len(measured.table), MAX_ROWS):
         claims = measured.claims.take(part := slice(start, start + MAX_ROWS))
-        given = rows.arrays(measured.table[part].drop_columns("id"))
+        given = arrays(measured.table[part].drop_columns("id"))
         anchors = (await lookup.find(now, await lookup.probe(engine, now, claims), len(claims.keys))).rows
         for key in (name for name in given if not name.endswith(SUPERSEDES)):
             ours = await lookup.find_values(engine, now, IMPORTER, [key], anchors, with_removals=True)

@@ -17,6 +17,7 @@ from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors, RowRevisions, has_payload
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import (
+    absorbing,
     column_types,
     copied_removals,
     forgotten,
@@ -27,10 +28,9 @@ from hedgerow.engine.drafting import (
 )
 from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.conflicts import Clash
-from hedgerow.engine.drafting.draft import ROW, Draft
+from hedgerow.engine.drafting.draft import ROW, Draft, arrays, gain_rows
 from hedgerow.engine.drafting.forgotten import Past
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.links import meetings
 from hedgerow.engine.payloads import mending
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import MERGES, UNDOS, Policy, Refusal
@@ -148,8 +148,8 @@ async def join(
     if draft.conflicts.total and policy not in (*MERGES, *UNDOS):
         return
     if not draft.conflicts.total and draft.attempt.intent.op_id:  # A dry run has no op id.
-        sides = meetings.Side(draft.target, ours), meetings.Side(offer.source, offer.stored)
-        await meetings.keep_bytes(draft.attempt, offer.claims, sides, offer.table, at, taken)
+        sides = absorbing.Side(draft.target, ours), absorbing.Side(offer.source, offer.stored)
+        await absorbing.keep_bytes(draft.attempt, offer.claims, sides, offer.table, at, taken)
     mends = ruled[:0]
     if decision and lost.any() and not draft.conflicts.total:
         mends, decision = _with_mends(draft, decision, ours.rows[ruled], lost[ruled])
@@ -451,13 +451,3 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
         )
     columns = row_revisions.columns(ruling.encoded, anchors, links, changed)
     await draft.keep(await draft.stage(ROW_PRODUCER, columns, columns, claims.take(changed)))
-
-
-def gain_rows(draft: Draft, schema: pa.Schema, count: int) -> None:
-    for field in schema:
-        if field.name != large.APART:
-            draft.gain(field.name, field.type, count)
-
-
-def arrays(table: pa.Table) -> dict[str, pa.Array]:
-    return {name: values.canonical(table[name]) for name in table.column_names}

@@ -27,11 +27,10 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind
-from hedgerow.engine.drafting import extensions, keys, moves, revivals, rows, staging, withdrawing
+from hedgerow.engine.drafting import absorbing, extensions, keys, moves, revivals, rows, staging, withdrawing
 from hedgerow.engine.drafting.draft import Draft, Source, proposal_of, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
-from hedgerow.engine.links import meetings
 from hedgerow.engine.merging import (
     bulk,
     hidden_reruns,
@@ -119,7 +118,7 @@ class Merge:
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
             change = head.plan.change
             if change.supersedes:
-                await meetings.meet_again(attempt, ref.head, head.segments)
+                await absorbing.meet_again(attempt, ref.head, head.segments)
             types = change.types if change.states else {}
             plan = replace(head.plan, change=replace(change, types=types))
             source = Source(self._source, source_id, [(head.line, head.depth)])

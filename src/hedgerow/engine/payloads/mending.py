@@ -32,7 +32,7 @@ async def lost(engine: Engine, ours: I64, theirs: I64) -> I64:
         index: [{name.hex() for _, name, *_ in payloads.places(apart)} for apart in (one, other)]
         for index, one, other in zip(at.tolist(), *sides, strict=True)
         if one and other and one != other and one[:KEY_BYTES] == other[:KEY_BYTES]
-        if not (payloads.is_link(one) or payloads.is_link(other))  # Those meet in `links.meetings`.
+        if not (payloads.is_link(one) or payloads.is_link(other))  # Those meet in `drafting.absorbing`.
     }
     unsound = await secure(engine.objects, {name for pair in objects.values() for name in pair[0] | pair[1]})
     for index, pair in objects.items():

@@ -8,9 +8,9 @@ from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.collect import keys, linked, logparts
 from hedgerow.engine.core import Engine
-from hedgerow.engine.links import absorbed, meetings
+from hedgerow.engine.drafting import absorbing
+from hedgerow.engine.links import absorbed
 from hedgerow.engine.reading import reads
-from hedgerow.engine.writing import absorbing
 from hedgerow.errors import InvalidInput
 from hedgerow.format import records
 from hedgerow.format.claims import POSITION_BITS, claim_ids
@@ -60,7 +60,7 @@ async def list_unread(engine: Engine, request: links.ListUnread, data: pa.Table)
 async def list_unread_ids(engine: Engine, request: links.ListUnreadIds, data: pa.Table) -> pa.Table:
     claims = claim_ids(engine.store.secret, (await _whole(data, "id", pa.string())).unique())
     if request.commit:
-        rows = await meetings.rows_had(engine, await version_at(engine, request.commit), claims)
+        rows = await absorbing.rows_had(engine, await version_at(engine, request.commit), claims)
     else:
         end, _ = await keys.load(engine.refs, records.LOG_END, 0)
         rows = (await engine.index.probe(claims, end)).spread().addresses if end else np.zeros(0, np.int64)

@@ -20,8 +20,8 @@ from hedgerow.client.admin.copying.ids import (
     with_one_payload,
     withdrawn,
 )
+from hedgerow.client.admin.copying.stores import Store
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Store
 
 _PLACE = ["producer", "key", "change"]
 

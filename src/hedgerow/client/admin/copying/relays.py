@@ -11,9 +11,9 @@ from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying import twins
 from hedgerow.client.admin.copying.changes import removals, takes_away
 from hedgerow.client.admin.copying.ids import Ids, compare, kept_out, shown, withdrawn
+from hedgerow.client.admin.copying.stores import Store
 from hedgerow.client.admin.copying.twins import Past, commit_at, filtered_from
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Store
 from hedgerow.errors import HedgerowError
 
 _UNLESS = ", but none since "

@@ -12,7 +12,7 @@ from hedgerow.api import limits
 from hedgerow.api.limits import producer_and_key
 from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying.ids import NONE, Ids, known
-from hedgerow.client.store import Store
+from hedgerow.client.admin.copying.stores import Store
 
 # ------------------------------------------------------------------------------------------------------------
 # Twins: a pin in each store, with one origin and so one content. A copy's message names its origins.

@@ -26,9 +26,9 @@ from hedgerow.client.admin.copying.ids import (
     withdrawals,
     withdrawn,
 )
+from hedgerow.client.admin.copying.stores import Store
 from hedgerow.client.admin.copying.twins import Past, Twin, commit_at, noted, restored
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Store
 from hedgerow.errors import InvalidInput, NotFound
 
 # ------------------------------------------------------------------------------------------------------------
@@ -74,6 +74,7 @@ def unsent(pin: Snapshot, copied: Snapshot | None) -> Ids:
 
 
 def find(
+    source: Store,
     pin: Snapshot,
     target: Store,
     copied: Snapshot | None,
@@ -91,7 +92,7 @@ def find(
     ]
     found, shown_by = dict[str, Ids](), ""
     for other, column, ids in chain(
-        _detaches(pin, target, copied, others), _withdrawals(unsent(pin, copied), others)
+        _detaches(source, pin, target, copied, others), _withdrawals(target, unsent(pin, copied), others)
     ):
         if ids:
             found[column], shown_by = found.get(column, NONE) | ids, other
@@ -99,16 +100,16 @@ def find(
     return Undos(listed.pop("", []), listed, shown_by) if found else None
 
 
-def _withdrawals(lacking: Ids, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
+def _withdrawals(target: Store, lacking: Ids, others: list[_Other]) -> Iterator[tuple[str, str, Ids]]:
     """The store that receives is told no id: its pins are read, or their twins asked."""
     last = None
     for name, theirs, twin in others if lacking else ():
-        yield name, "", shown(twin, lacking) if twin else _new_in(theirs, last, lacking)
+        yield name, "", shown(twin, lacking) if twin else _new_in(target, theirs, last, lacking)
         last = last if twin else theirs
 
 
 def _detaches(
-    pin: Snapshot, target: Store, copied: Snapshot | None, others: list[_Other]
+    source: Store, pin: Snapshot, target: Store, copied: Snapshot | None, others: list[_Other]
 ) -> Iterator[tuple[str, str, Ids]]:
     """The values of the pin's rows that a merge of the pin would take from another, and one of its copy would not."""
 
@@ -119,26 +120,28 @@ def _detaches(
     built_on = Past(target, copied.id, past_subsets=False) if copied else None
     for name, theirs, twin in others:
         for column in () if built_on and built_on.has(commit_at(target, theirs.id)) else theirs.keys():
-            ids = _taken(pin, twin or theirs, with_one_payload(pin, twin or theirs, emptied(column)), column)
-            yield name, column, (ids - _taken(copied, theirs, ids, column)) if copied else ids
+            ids = _taken(
+                source, pin, twin or theirs, with_one_payload(pin, twin or theirs, emptied(column)), column
+            )
+            yield name, column, (ids - _taken(target, copied, theirs, ids, column)) if copied else ids
 
 
-def _taken(new: Snapshot, old: Snapshot, ids: Ids, column: str) -> Ids:
+def _taken(store: Store, new: Snapshot, old: Snapshot, ids: Ids, column: str) -> Ids:
     """Those whose value in `old` the other has undone. Only one store's history shows a replacement or a restore."""
-    taken, store = kept_out(new, old, ids, column), Store(new.session)
+    taken = kept_out(new, old, ids, column)
     if new.session is not old.session:
         return taken
     replaced = replaced_since(store, old, new, ids - taken).get(column, NONE)
     return replaced | (taken - restored(store, old.id, new.id, revised(old, taken, column), column))
 
 
-def _new_in(pin: Snapshot, read: Snapshot | None, ids: Ids) -> Ids:
+def _new_in(store: Store, pin: Snapshot, read: Snapshot | None, ids: Ids) -> Ids:
     """Those that it shows, and a pin that was `read` already does not. So many similar pins cost one scan."""
     wanted = pc.field("id").isin(ids.array)
     if read is None:
         return Ids.of(batch.filter(wanted) for batch in pin.scan(["id"]))
     wanted &= pc.field("change") == "added"
-    return Ids.of(batch.filter(wanted) for batch in Store(pin.session).diff(read.id, pin.id))
+    return Ids.of(batch.filter(wanted) for batch in store.diff(read.id, pin.id))
 
 
 # ------------------------------------------------------------------------------------------------------------

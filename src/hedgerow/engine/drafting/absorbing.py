@@ -1,33 +1,158 @@
-"""Stored audio never gives way to a link.
+"""Absorbing links: storing their bytes, on request or where a write or merge would replace stored audio by a link.
 
-When two sides meet at an id, each link that either has or had there is absorbed, before the draft lands, if either has
-or had the same audio stored or absorbed. No ruling changes, nor the order of a scan.
+So they are collected, repaired, checked and backed up as any audio is, and no commit that has a link changes.
 """
 
-from collections.abc import Sequence
+import os
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow import values
+from hedgerow.api.access import Permit
+from hedgerow.api.limits import ABSORBED
+from hedgerow.api.outcomes import Failure, Outcome, RefOutcome
+from hedgerow.engine.branching import naming
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
+from hedgerow.engine.drafting.draft import Draft, arrays, begin_write, gain_rows
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.links import absorbed
-from hedgerow.engine.operations.operation import Attempt
-from hedgerow.errors import Unauthorized
-from hedgerow.format import links, payloads
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
+from hedgerow.engine.links.absorbed import SET_ASIDE
+from hedgerow.engine.operations.intake import take_in
+from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perform
+from hedgerow.engine.payloads import uploads
+from hedgerow.errors import AlreadyExists, InvalidInput, Unauthorized, Unavailable
+from hedgerow.format import keyed_rows, links, payloads, records, segment
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, distinct, grouped
 from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART, KEY_BYTES
 from hedgerow.format.segment import TARGET_BYTES, addresses_of, part_bounds
 from hedgerow.format.states import SEEN
-from hedgerow.storage.objects import Lost
+from hedgerow.storage.copies import Copies
+from hedgerow.storage.objects import Lost, Objects
 from hedgerow.storage.securing import secure
+from hedgerow.util.tasks import offload
+
+# ------------------------------------------------------------------------------------------------------------
+# Storing the bytes of links. They become rows of the hidden branch `ABSORBED`, one for each link.
+
+
+async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.Array) -> None:
+    """The only way into that branch. It takes no bytes but those that the links' rows are named by."""
+    named = await offload(data.nbytes, payloads.name, {"payload": data})
+    if not named.names.equals(payloads.name({APART: pa.array(wanted, pa.binary())}).names):
+        raise InvalidInput("a payload does not have the hash that its link gives")
+    table = pa.table({"id": pa.array(map(links.absorbed_id, wanted), pa.string()), "payload": data})
+    keyed, promises, chunks = await offload(data.nbytes, keyed_rows.divide, table, token)
+    intake = await offload(keyed.nbytes, take_in, engine.store.secret, keyed, None)
+    rows = uploads.Rows(intake, promises, chunks, None)
+
+    async def create(attempt: Attempt) -> Outcome:
+        return await naming.create(attempt, "branch", ABSORBED, None, exist_ok=True)
+
+    async def write(attempt: Attempt) -> Outcome:
+        if attempt.is_guess:
+            raise Unread
+        draft = await begin_write(attempt, ABSORBED, intake.columns, "")
+        placed = await rows.placed(attempt, None)  # First, since it may make a lost part again.
+        wanted = await _make_room(draft, intake.claims)
+        for part in await offload(placed.nbytes, segment.cut, placed.take(wanted)) if len(wanted) else ():
+            given, claims = placed.take(wanted[part]), intake.claims.take(wanted[part])
+            await draft.keep(await draft.stage(None, given.column_names, arrays(given), claims))
+            gain_rows(draft, given.schema, len(given))
+            draft.counts.added += len(given)
+        return await draft.land("the storing of linked audio")
+
+    async def run(*works: Callable[[Attempt], Awaitable[Outcome]], beside: Sequence[str] = ()) -> None:
+        for work in works:
+            intent = Intent(Permit(token, ABSORBED, "allowed"), f"absorb-{os.urandom(16).hex()}", b"")
+            if isinstance(outcome := await perform(engine, intent, [ABSORBED, *beside], work), Failure):
+                raise outcome.exception()
+
+    if not (head := await absorbed.head(engine)):
+        return await run(create, write)
+    try:
+        await run(write)
+    except Lost:
+        if await _can_be_read(engine, head):
+            raise
+        await run(lambda attempt: _set_aside(attempt, head), create, write, beside=[SET_ASIDE])
+
+
+async def take_back(engine: Engine, token: str, wanted: Sequence[bytes]) -> bool:
+    """Absorb these links again from any copies that were given up as lost, and are back. True if any is."""
+    rows = await absorbed.find_anywhere(engine, wanted)
+    at = np.flatnonzero((rows != 0) & ~await absorbed.are_lost(engine, rows, secure))
+    back = pa.array(wanted, pa.binary()).take(at)
+    for start, stop in pairwise(
+        segment.part_bounds(payloads.sizes(back), segment.TARGET_BYTES) if len(at) else []
+    ):
+        kept = await engine.segments.take(rows[at[start:stop]], {"payload": pa.binary()})
+        await absorb(engine, token, back[start:stop].to_pylist(), kept["payload"])
+    return len(at) > 0
+
+
+async def _can_be_read(engine: Engine, commit: str) -> bool:
+    try:
+        async for _ in (await engine.commits.version(commit)).live():
+            pass
+    except Lost:
+        return False
+    return True
+
+
+async def _set_aside(attempt: Attempt, head: str) -> Outcome:
+    """The hidden branch becomes an ordinary one, which keeps its audio from the collector until it is deleted."""
+    (ref, revision), (taken, free) = attempt.ref(ABSORBED), attempt.ref(name := SET_ASIDE)
+    outcome, old, new = RefOutcome("branch", name, head), records.REF + ABSORBED, records.REF + name
+    if not ref or ref.head != head:  # Another has done it.
+        return await attempt.settle(outcome)
+    if taken:
+        raise AlreadyExists(
+            f"the list of absorbed audio is lost, and cannot be set aside while there is a {name!r}"
+        )
+    changes = {
+        old: records.TOMBSTONE if ref.tabled else None,
+        new: records.encode(replace(ref, line=absorbed.line_aside(head), tabled=free > 0, leaving=False)),
+    }
+    return await attempt.settle(outcome, {old: revision, new: free}, changes)
+
+
+async def _make_room(draft: Draft, claims: Claims) -> I64:
+    """The indexes of the links that have no sound row. Their lost rows go, with no revision: nothing merges here."""
+    engine, gone = draft.engine, dict[str, Copies]()
+
+    async def lost_for_good(objects: Objects, names: Collection[str]) -> dict[str, Copies]:
+        gone.update(await secure(objects, names))
+        if any(copies.state == "unknown" for copies in gone.values()):
+            raise Unavailable("the stored copy of some linked audio cannot be reached")
+        return gone
+
+    rows, unindexed = await absorbed.look_up(engine, draft.target, claims)
+    lost = rows[is_lost := await absorbed.are_lost(engine, rows, lost_for_good)]
+    positions = {number: lost[at] & POSITION_MASK for number, at in grouped(lost >> POSITION_BITS)}
+    for number, entry in (await engine.segments.entries([*positions, *unindexed.tolist()])).items():
+        # Of a segment that is only damaged, the other rows may still be read.
+        if number not in positions or (entry.object in gone and not gone[entry.object].damaged):
+            positions[number] = np.flatnonzero(await draft.target.held(number, entry.size))
+        draft.release(number, entry, positions[number])
+        draft.counts.removed += len(positions[number])
+        draft.lost["payload"] += len(positions[number])
+    return np.flatnonzero(is_lost | (rows == 0))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Stored audio never gives way to a link.
+#
+# When two sides meet at an id, each link that either has or had there is absorbed, before the draft lands, if either
+# has or had the same audio stored or absorbed. No ruling changes, nor the order of a scan.
 
 _COLUMNS = {"payload": pa.binary(), APART: pa.binary()}
 
@@ -64,12 +189,12 @@ async def keep_bytes(
 async def meet_again(attempt: Attempt, target: Pointer, written: Sequence[int]) -> None:
     """For a plan that was kept: the audio of the rows that it replaces may have been absorbed since."""
     engine = attempt.engine
-    for number, segment in (await engine.segments.entries(written)).items():
-        if segment.has_links:
-            version, every = await engine.commits.version(target), np.arange(segment.size)
-            claims = await engine.segments.claims(segment)
-            ours = await lookup.find(version, await lookup.probe(engine, version, claims), segment.size)
-            theirs = Found(addresses_of(number, segment), np.zeros_like(every))
+    for number, entry in (await engine.segments.entries(written)).items():
+        if entry.has_links:
+            version, every = await engine.commits.version(target), np.arange(entry.size)
+            claims = await engine.segments.claims(entry)
+            ours = await lookup.find(version, await lookup.probe(engine, version, claims), entry.size)
+            theirs = Found(addresses_of(number, entry), np.zeros_like(every))
             await keep_bytes(attempt, claims, [Side(version, ours), Side(None, theirs)], None, every, every)
 
 
@@ -148,8 +273,6 @@ async def _absorb_from(
 
 
 async def _absorb(attempt: Attempt, linked: pa.Array, table: pa.Table | None, rows: I64) -> set[bytes]:
-    from hedgerow.engine.writing.absorbing import absorb  # It is a write itself, of rows with no links.
-
     engine = attempt.engine
     try:
         stored = await _take(engine, table, rows)
