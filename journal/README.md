@@ -27,6 +27,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [work-left-out](work-left-out.md) | A merge counts what a reverted merge keeps out. | Stands |
 | [partial-corrections](partial-corrections.md) | A replace changes only the columns that it gives, and a result goes with its inputs. | Stands |
 | [superseded-names](superseded-names.md) | What was superseded stays superseded. | In part: an equal write no longer gains a name. |
+| [old-cells](old-cells.md) | The code for the cells of earlier formats is one package, which a new store never enters. | Stands |
 | [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | In part: a replacement is named by its content and what it supersedes. |
 | [undo](undo.md) | A removal keeps out what it removed, by content. | In part: its exceptions ended with cells that only grow. |
 | [lineage](lineage.md) | A commit shares a growing set of its sources, functions and filters with its parent. | Stands |

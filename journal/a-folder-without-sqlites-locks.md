@@ -92,5 +92,5 @@ If the refs move to a generation instead, the file that they leave gets the trig
 
 ### Timeouts
 
-The caller's thread watches the engine's (`folder/embedded.py`). That gives up once a wait for objects or refs (`stalls.py`) has lasted for the timeout, or the engine's thread, or one that works on the index or the leases, has not run for as long.
+The caller's thread watches the engine's (`folder/watch.py`). That gives up once a wait for objects or refs (`stalls.py`) has lasted for the timeout, or the engine's thread, or one that works on the index or the leases, has not run for as long.
 The try is then cancelled, though a commit that it has begun may land.

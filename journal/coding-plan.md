@@ -21,12 +21,12 @@ Each reads `Copies.good` as "it can be read", or counts its holders. Give `Copie
 | caller | what would go wrong |
 | --- | --- |
 | `securing.secure`, for `parts.find`, `mending.lost`, `healing.vouch_for_rows` and `_rebuild_named` | An import would reuse audio of which one fragment is left, and never send it. |
-| `backup/restoring.py`: `lacking` | A restore would skip an object that does not decode. |
+| `backup/filling.py`: `lacking` | A restore would skip an object that does not decode. |
 | `collect/mark.py`: `is_lost`; `segment_log.py`: `is_lost` | A lost object would never count as lost, and the collector and the index would wait for it. |
 | `collect/check.py`: `_verify`, `_prove_absent`, `_describe` | `check` would pass a lost object. |
 | `Keeper._taken`, `_safe_with`, `_review_losses`; `Writer._inspect` | "good" must mean the right k and number. |
 
-`backup/destination.py` asks only about a folder, which keeps whole objects.
+`backup/checked.py` asks only about a folder, which keeps whole objects.
 
 ## Not settled
 

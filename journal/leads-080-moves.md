@@ -28,5 +28,5 @@ No changed test of these parts is less strict than before. `test_a_part_that_is_
 - In two replacements, `status` briefly said that disks with ample room "take no more". A mover counts a machine whose call failed among those without room. [Fixed](bugs/status_calls_a_disk_full_after_a_failed_call.md).
 - By reading: on large disks that are over nine tenths full, a successor with an equal disk is never admitted.
 - `retire` records the retirement, and only later that the machine is given up. If it was already called dead, the move may end in between, with no roll call. [Fixed](bugs/retire_gives_up_a_machine_too_late.md).
-- Other code that waits for `Absent` gets `Unavailable` while a machine may have last copies: `cells/dating.py`, `history/merged.py`, `collect/counts.py`, and a backup beside forced deletes.
+- Other code that waits for `Absent` gets `Unavailable` while a machine may have last copies: `old/dating.py`, `history/merged.py`, `collect/counts.py`, and a backup beside forced deletes.
 - Not tried: slow or failing disks, a lack of inodes, a bucket, a replacement after a restore, an upgrade during a move, and a saturating load.

@@ -6,6 +6,6 @@
 
 **Cause.** Those releases left a reverted withdrawal in its cell, where it looks like one that `prefer` overruled.
 
-**Fix.** `engine/cells/old_reverts.py` asks the commits that revised such a cell, whenever it is ruled on. Asking only as the import is reverted would miss a revert that is merged in, or that 0.7.0 made. Other revised cells pay one search of their bytes. If the reverted commit was collected, the id stays withdrawn.
+**Fix.** `cells/old/reverts.py` asks the commits that revised such a cell, whenever it is ruled on. Asking only as the import is reverted would miss a revert that is merged in, or that 0.7.0 made. Other revised cells pay one search of their bytes. If the reverted commit was collected, the id stays withdrawn.
 
 **Test.** `tests/format/test_stored_reverted_removals.py`, on stores of both releases.

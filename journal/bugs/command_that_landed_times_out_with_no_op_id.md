@@ -6,7 +6,7 @@
 
 **How it shows.** The link is cut just after `branch create`, or `pin --where`, has its answer. The command exits 4 and prints no op id. Run again, it exits 1 with `AlreadyExists`.
 
-**Cause.** Both read after the write, only for a note: `making_branch` in `cli/options.py`, and `snapshot.count()` in `cli/refs.py`. That read's failure becomes the command's.
+**Cause.** Both read after the write, only for a note: `making_branch` in `cli/novelty.py`, and `snapshot.count()` in `cli/refs.py`. That read's failure becomes the command's.
 
 **Fix.** A failure of that read only drops the note.
 

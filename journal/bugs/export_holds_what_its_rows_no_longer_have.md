@@ -6,7 +6,7 @@
 
 **Cause.** An export wrote rows as they are stored, and such a row holds its words twice, or others' audio too.
 
-**Fix.** `corpus/export.py` comes before every writer. It makes supervisions agree with the columns, drops alignments and custom fields that have the replaced words, and cuts each row to its place unless `--whole-recordings` is given.
+**Fix.** `corpus/trimming.py` comes before every writer. It makes supervisions agree with the columns, drops alignments and custom fields that have the replaced words, and cuts each row to its place unless `--whole-recordings` is given.
 Storing the words once would have made every rerun of 0.6.0's imports conflict. Rewriting them in the importer would have missed corrections from Python.
 At first `-c custom` got past it, since the columns that show the replaced words were not read.
 A row that is one supervision does not say what its text was. Its `custom` kept the replaced words, and its `alignment` was emptied even if nothing had been corrected (`1455` against `fourteen`).

@@ -8,7 +8,7 @@ So did a decimal constant with such a text in a request, and a filter on a colum
 **Cause.** Arrow rescales a decimal by a table of powers of ten, and does not check the index. Smaller exponents read past the table without a crash. Text of over 38 digits wrapped around.
 
 **Fix.** Before such a cast, a pattern lets through only the numbers that stay within the table, and the others are refused (`filters/decimals.py`). So are scales beyond 76, and casts between scales that lie too far apart.
-Constants and imported values are given their type's scale by Python (`values/conversion.py`).
+Constants and imported values are given their type's scale by Python (`values/decimals.py`).
 
 **Cost.** A pattern for each cell of such a cast. A text with an exponent may have 19 digits and an exponent of 19: cast others to a float.
 

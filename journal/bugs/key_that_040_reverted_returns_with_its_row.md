@@ -6,7 +6,7 @@
 
 **Cause.** That revert removed only the row, and left its keys hidden.
 
-**Fix.** An import or merge that brings such a row detaches the values that the reverted merge had brought (`engine/notes/old_keys.py`), and counts them as `removed`. It knows the row by a removal that such a revert made and nobody restored.
+**Fix.** An import or merge that brings such a row detaches the values that the reverted merge had brought (`engine/notes/old_formats.py`), and counts them as `removed`. It knows the row by a removal that such a revert made and nobody restored.
 Removing them all at the upgrade would have changed every branch, and reverting the revert must still bring them back.
 
 **Wrong guess.** That the target's cell alone says so. A fork that had undone the revert then lost the keys in its merge. A source that has had the removal is now left to decide.

@@ -6,7 +6,7 @@
 
 **Cause.** A copy needed every part that a held commit names, and earlier commits still named the lost one.
 
-**Fix.** The copy goes on without such parts, and keeps their entries and commits, so it lacks what the store lacks (`backup/losses.py`). It then looks whether any ref shows a row with that audio.
+**Fix.** The copy goes on without such parts, and keeps their entries and commits, so it lacks what the store lacks (`backup/lost_audio.py`). It then looks whether any ref shows a row with that audio.
 If none does, it warns. Otherwise it is finished, marked `lacking`, and fails with the name of such a ref.
 
 Two refusals remain. A whole backup is not replaced by a lacking one. And a restore goes without a ref's audio only from a backup so marked: if the backup has itself lost it, another may be whole, and needs an empty store.

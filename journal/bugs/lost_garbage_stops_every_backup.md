@@ -6,7 +6,7 @@
 
 **Cause.** A copy needs every commit that can still be pinned by its id, and every segment of the log.
 
-**Fix.** The copy records as gone each pack that needs a lost object, directly or through a parent, erases the lost segments from its log, and warns (`backup/losses.py`). If a head is among those packs, it fails as before.
+**Fix.** The copy records as gone each pack that needs a lost object, directly or through a parent, erases the lost segments from its log, and warns (`backup/garbage.py`). If a head is among those packs, it fails as before.
 Leaving out only the object would not do: no index can be built past a segment that is missing.
 
 Our first fix only advised `gc`. That stopped the nightly runs until somebody read the message, and a backup cannot be collected.

@@ -6,7 +6,7 @@
 
 **Cause.** A result was checked against the detaches of its own line only. A merge of a detach of empty cells did not even count as an undo.
 
-**Fix.** A commit notes the last detach of each line in its history, and a merge takes over the later notes (`engine/notes/merge_notes.py`).
+**Fix.** A commit notes the last detach of each line in its history, and a merge takes over the later notes (`engine/notes/detach_notes.py`).
 A result is checked against the detaches that the commit it was read from had not had. Walking the history was rejected: each merge of a long job would pay for all the trunk's commits since its detach.
 
 **Cost.** One note for each branch that has detached, kept for good. A merge that brings a detach makes plans in flight start again. See [what that costs](merges_that_bring_a_detach_land_one_at_a_time.md), and [a bug that this fix brought](merged_detach_drops_results_for_rows_it_never_had.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Arrow reads them as nanoseconds, which span the years 1677 to 2262, and does not check.
 
-**Fix.** `corpus/formats/parquet.py` reads such columns in both units first. A file with a time beyond those years is read in microseconds, or refused if it has nanoseconds too. Others keep their type.
+**Fix.** `corpus/formats/int96.py` reads such columns in both units first. A file with a time beyond those years is read in microseconds, or refused if it has nanoseconds too. Others keep their type.
 If only some shards need microseconds, or the branch's column has nanoseconds, the import stops. That stop came after the first writes, for any timestamps of two units, and now comes before.
 
 **Cost.** Those columns are read twice more in each pass. `--type COLUMN=text` takes shards that differ.

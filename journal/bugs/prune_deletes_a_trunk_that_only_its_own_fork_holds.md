@@ -6,7 +6,7 @@
 
 **Cause.** A fork was known by its ref's `origins` or its commit's `forks`. A ref that is made from a commit id has no origins, and `forks` stops at a subset and after eight lines.
 
-**Fix.** `engine/history/descent.py` goes on from where `forks` stops. It needs nothing new in the store, so it is right for branches that earlier releases made. Giving such a ref origins would not be.
+**Fix.** `engine/history/lineage.py` goes on from where `forks` stops. It needs nothing new in the store, so it is right for branches that earlier releases made. Giving such a ref origins would not be.
 
 **Cost.** For a holder that is a fork, one read of a ref, once in each process. Behind eight lines, a search along first parents.
 

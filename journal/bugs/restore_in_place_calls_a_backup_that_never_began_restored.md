@@ -6,6 +6,6 @@
 
 **Cause.** Refs with no store took the path of a restore that had already been made.
 
-**Fix.** They raise `WrongStore`, as for every other command (`backup/restoring.py`). It costs nothing.
+**Fix.** They raise `WrongStore`, as for every other command (`backup/promoting.py`). It costs nothing.
 
 **Test.** `test_a_backup_that_never_began_is_not_restored`, in `tests/backup/test_restoring_in_place.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** It read only the notes of the last run.
 
-**Fix.** It compares the files with that run's sums. If any differ, it walks the backup as a restore would (`backup/restoring.py`). If a ref then lacks something new, it refuses, and the folder stays a backup.
+**Fix.** It compares the files with that run's sums. If any differ, it walks the backup as a restore would (`backup/promoting.py`). If a ref then lacks something new, it refuses, and the folder stays a backup.
 A second run makes a store of what is left, and fails as it says so. Otherwise a damaged backup of a store that is gone could never be written to.
 
 **Cost.** A `stat` of each file. A backup that was copied, or made by an earlier release, is read whole. Damage below the file system is still found only by `--verify` or `check`.

@@ -6,7 +6,7 @@
 
 **Cause.** Formats 1 and 2 gave each replacement a name of its own, so the later one superseded only its own branch's.
 
-**Fix.** `cells/old_twins.py` lists the values that each side went through. If one list continues the other, that side has superseded what the other shows. The result is stored as a whole cell.
+**Fix.** `old/twins.py` lists the values that each side went through. If one list continues the other, that side has superseded what the other shows. The result is stored as a whole cell.
 A past that is not one line of replacements, as after `prefer`, is compared by its names as before, and may still be refused.
 
 **Cost.** A ruling on such revisions reads their earlier values. For format 1 it asks the index where they are.

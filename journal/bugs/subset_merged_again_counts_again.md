@@ -6,7 +6,7 @@
 
 **Cause.** A state cannot say that a part of a segment was seen.
 
-**Fix.** The target notes, for the source's line, the commit that brought such a part (`engine/notes/merge_notes.py`). A part that is still held as in that commit counts as seen.
+**Fix.** The target notes, for the source's line, the commit that brought such a part (`engine/notes/repeats.py`). A part that is still held as in that commit counts as seen.
 A subset drops its parent's notes, or it would skip rows that it lacks. Searching the history would need no note, but could read all that the trunk did since the pin.
 
 **Cost.** A new note makes racing plans stale, as a removal does. A merge by an earlier release left none, so its first repeat still counts.

@@ -13,5 +13,5 @@ Code was only moved. Dating and then marking was written twice, and is now `old.
 | --- | --- |
 | Decode inside the readers of revisions, so that no caller knows | Twins are found by comparing both sides' histories. A row's types are read only where they clash with the other side's. Neither is a function of one stored cell. Times and marks also depend on what the reading commit has seen. |
 | One function for rows | Three callers take dates without marks. Marking there too would add look-ups, and we did not prove that it changes no answer. |
-| Move `notes/old_keys.py` and `old_undos.py` in | They decode no cell: one adds detaches to a draft, and the other refuses a merge. They use `drafting`, which uses the decoder, so one package would be a cycle. |
+| Move `notes/old_formats.py` and `old_undos.py` in | They decode no cell: one adds detaches to a draft, and the other refuses a merge. They use `drafting`, which uses the decoder, so one package would be a cycle. |
 | Rewrite old cells at the upgrade | A commit's id depends on the bytes that it holds, and pins may not change. |

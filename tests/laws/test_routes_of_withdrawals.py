@@ -14,7 +14,7 @@ from witness import Broken, Witness
 
 import hedgerow
 from hedgerow.engine.history import descent
-from hedgerow.engine.merging import renewals
+from hedgerow.engine.notes import renewals
 
 SEEDS = 2 * int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
 STEPS = 24

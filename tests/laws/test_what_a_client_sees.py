@@ -16,7 +16,7 @@ from reverted_merges import first_parents, lineage
 import hedgerow
 from hedgerow import Conflict, InvalidInput, NotFound
 from hedgerow.engine.branching import subsets
-from hedgerow.engine.merging import old_subsets
+from hedgerow.engine.notes import old_formats
 
 ROW = Place("a")
 STEPS = 30
@@ -219,5 +219,5 @@ def test_nor_by_a_subset_even_if_it_holds_no_removals_as_under_060(tmp_path, mon
 
     if is_old:
         monkeypatch.setattr(subsets._Subset, "_revisions", of_shown_rows)
-        monkeypatch.setattr(old_subsets, "_lacks_removals", lambda *_: asyncio.sleep(0, True))
+        monkeypatch.setattr(old_formats, "_lacks_removals", lambda *_: asyncio.sleep(0, True))
     ThroughSubsets(hedgerow.connect(tmp_path), seed).run()

@@ -8,7 +8,7 @@
 
 - Counting all their rows would be wrong the other way. An import stores its segment before it compares, and masks the rows that the branch has. Nothing ever shows those links, and `check` would fail on them for ever once their source had gone.
 - So a segment's header gives its op id, the op record gives the commit, and the rows are those which that commit holds. Random histories end by comparing this with a listing of every commit.
-- A backup keeps a count for each segment, and the head of the absorbed branch at its instant (`backup/losses.py`). It asks only about the entries in parts of the log that changed, or about all that still have a count if that head has moved.
+- A backup keeps a count for each segment, and the head of the absorbed branch at its instant (`backup/linked.py`). It asks only about the entries in parts of the log that changed, or about all that still have a count if that head has moved.
 - If the store has collected or lost a segment by then, all its rows count. The error is on the safe side, and the next run asks again.
 
 `link absorb` now needs no ref, since nobody could have found the commits that the count speaks of.

@@ -1,6 +1,7 @@
 """Building on a backup's earlier runs: checking that the store has their operations, and deleting what is obsolete.
 
-It gives up on any difference that collections do not explain. The run then follows the whole cut.
+What is obsolete is told from the difference between two cuts. If collections do not explain all of that difference,
+the run follows the whole cut.
 """
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence

@@ -1,7 +1,7 @@
 """Stops a node's processes from using a data folder whose disk hangs, or which has been moved.
 
-They would otherwise answer pings, give clients signs of life and renew leases, for work that never moves.
-It runs in threads of its own, since the supervisor's loop may wait for the same disk.
+On a hung disk they would answer pings, give clients signs of life and renew leases, for work that never moves.
+`DiskWatch` runs in its own threads, since the supervisor's loop may wait for the same disk.
 """
 
 import asyncio

@@ -22,7 +22,7 @@ from hedgerow.api.release import RELEASE
 from hedgerow.engine.branching import choosing
 from hedgerow.engine.branching.choosing import Choice
 from hedgerow.engine.branching.growing import GrowingTree
-from hedgerow.engine.cells import lookup, row_revisions, withdrawals
+from hedgerow.engine.cells import lookup, old, row_revisions
 from hedgerow.engine.coordination import helpers, turns
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
@@ -183,7 +183,7 @@ class _Subset:
         async for numbers, states in source.live(LIVE | SEEN | CONTESTED):
             if len(numbers):
                 await grown.begin_leaf(numbers, states)
-            for number in await withdrawals.old_notes(engine, numbers, states) if may_have_notes else ():
+            for number in await old.notes_among(engine, numbers, states) if may_have_notes else ():
                 await grown.put(number, SEEN)
             for part in distinct(numbers[states & LIVE != 0] // self._step).tolist():
                 kept = await (self._shared(part) if is_shared else self._kept(part, pace.give_way))
@@ -325,5 +325,5 @@ def _are_few(rows: int, source: Version) -> bool:
 
 async def _may_have_old_notes(engine: Engine, source: Version) -> bool:
     with suppress(Unavailable):  # A subset needs no object that it does not read.
-        return await withdrawals.goes_back_to(engine, source, withdrawals.LAST_UNMARKED_FORMAT)
+        return await old.goes_back_to(engine, source, old.LAST_UNMARKED_FORMAT)
     return True

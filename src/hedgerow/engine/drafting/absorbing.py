@@ -1,6 +1,7 @@
 """Absorbing links: storing their bytes, on request or where a write or merge would replace stored audio by a link.
 
-So they are collected, repaired, checked and backed up as any audio is, and no commit that has a link changes.
+The bytes become rows of the hidden branch `ABSORBED`, one for each link. So they are collected, repaired, checked and
+backed up as any audio is, and no commit that has a link changes.
 """
 
 import os
@@ -41,7 +42,7 @@ from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
 
 # ------------------------------------------------------------------------------------------------------------
-# Storing the bytes of links. They become rows of the hidden branch `ABSORBED`, one for each link.
+# Storing the bytes of links.
 
 
 async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.Array) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.limits import key_column
-from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions, withdrawals
+from hedgerow.engine.cells import lookup, old, row_revisions, value_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting.draft import ROW
 from hedgerow.engine.graph.version import Version
@@ -65,7 +65,7 @@ class RowCells(NamedTuple):
 
     async def _read(self, version: Version, at: I64) -> list[Step]:
         found = await self.look_up(version, at)
-        return await withdrawals.read_rows(self.engine, version, found, self.claims.take(at))
+        return await old.read_rows(self.engine, version, found, self.claims.take(at))
 
 
 class ValueCells(NamedTuple):
@@ -105,8 +105,8 @@ class ValueCells(NamedTuple):
         anchors = np.where(anchors, anchors, self.rows[at])
         async for group, here, there in value_revisions.read_pairs(engine.segments, key, ours, theirs):
             mine, others = await value_revisions.steps(engine, key, here, there)
-            mine = await dating.of_values(engine, one, mine, self.producer, key, anchors[group])
-            others = await dating.of_values(engine, other, others, self.producer, key, self.rows[at[group]])
+            mine = await old.dated_values(engine, one, mine, self.producer, key, anchors[group])
+            others = await old.dated_values(engine, other, others, self.producer, key, self.rows[at[group]])
             yield Steps(at[group], mine, others)
 
     async def _look_up(self, version: Version, at: I64) -> tuple[I64, I64]:

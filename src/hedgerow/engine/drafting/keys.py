@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api.limits import MEASURES, key_column
-from hedgerow.engine.cells import dating, namesakes, old_twins, reruns, value_revisions
+from hedgerow.engine.cells import namesakes, old, reruns, value_revisions
 from hedgerow.engine.cells.value_revisions import WHOLE, Cells, Revisions, Side
 from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting import copied_removals, overruling, patches, suppressed
@@ -361,10 +361,10 @@ class _Join:
         chains = [await value_revisions.follow(engine, self.key, side) for side in sides]
         found = await value_revisions.steps_along(engine, sides, chains)
         cells, pair = Cells(engine, *where), list(map(Side, sides, chains, versions))
-        twins, exact = await old_twins.steps(cells, pair, found), await namesakes.steps(cells, pair)
+        twins, exact = await old.twin_steps(cells, pair, found), await namesakes.steps(cells, pair)
         self.is_mended = any(twins) or any(exact)
         ours, theirs = [
-            [*(await dating.of_values(engine, version, own, *where) if version else own), *first, *last]
+            [*(await old.dated_values(engine, version, own, *where) if version else own), *first, *last]
             for version, own, first, last in zip(versions, found, twins, exact, strict=True)
         ]
         return ours, theirs

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions, withdrawals
+from hedgerow.engine.cells import lookup, old, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import forgotten, moves
@@ -71,7 +71,7 @@ async def check_import(
     engine, refused = draft.engine, at[:0]
     async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
         columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
-        steps = await withdrawals.read_rows(engine, whole, past, own := claims.take(which))
+        steps = await old.read_rows(engine, whole, past, own := claims.take(which))
         is_out = await ask_steps(refuses, steps, row_revisions.offered(columns).steps, len(which)) != 0
         sides = Rows(draft.target, ours.take(which)), Rows(whole, past)
         is_out &= await ask_rows(engine, own, lacks, *sides, np.arange(len(which))) != 0
@@ -210,7 +210,7 @@ async def ask_rows(
     engine: Engine, claims: Claims, question: Question, one: Rows, other: Rows, at: I64
 ) -> I64:
     mine, theirs = [
-        await withdrawals.read_rows(engine, side.version, side.found.take(at), claims.take(at))
+        await old.read_rows(engine, side.version, side.found.take(at), claims.take(at))
         for side in (one, other)
     ]
     return await ask_steps(question, mine, theirs, len(at))
@@ -224,7 +224,7 @@ async def ask_values(
         engine.segments, key, one.stored[at], other.stored[at]
     ):
         mine, theirs = [
-            await dating.of_values(engine, side.version, steps, producer, key, side.anchors[at[group]])
+            await old.dated_values(engine, side.version, steps, producer, key, side.anchors[at[group]])
             for side, steps in zip((one, other), await value_revisions.steps(engine, key, *pair), strict=True)
         ]
         answers[group] = await ask_steps(question, mine, theirs, len(group))

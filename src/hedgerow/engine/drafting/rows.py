@@ -12,7 +12,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import dating, lookup, old_rows, reruns, row_revisions, withdrawals
+from hedgerow.engine.cells import lookup, old, reruns, row_revisions, withdrawals
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors, RowRevisions, has_payload
 from hedgerow.engine.data import layouts
@@ -34,7 +34,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.payloads import mending
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import MERGES, UNDOS, Policy, Refusal
-from hedgerow.engine.rules.rulings import Rulings, Step
+from hedgerow.engine.rules.rulings import Rulings
 from hedgerow.format import links
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import (
@@ -276,9 +276,11 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         there = there._replace(steps=[*there.steps, row_revisions.adding(np.arange(len(known)), offer.cells)])
     sides, offered_rows = [here.steps, there.steps], offer.stored.rows if offer.table is None else offer.table
     for version in draft.target, *(whole for whole, _ in past.recalled):
-        sides[0] = await _with_old_facts(draft, version, sides[0], ours, offer.claims, offered_rows)
+        sides[0] = await old.rows_to_join(draft.engine, version, sides[0], ours, offer.claims, offered_rows)
     if offer.source:
-        sides[1] = await _with_old_facts(draft, offer.source, sides[1], offer.stored, offer.claims, ours.rows)
+        sides[1] = await old.rows_to_join(
+            draft.engine, offer.source, sides[1], offer.stored, offer.claims, ours.rows
+        )
     for side, renewed in enumerate(draft.renewed):
         if renewed and len(
             at := np.flatnonzero(np.isin(_hashes(offer.claims), _hashes(Claims.of_all(renewed))))
@@ -324,17 +326,6 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
     return _Decision(
         ruled, anchors, is_changed & ~is_refused, there.payloads, ours.revisions * ruled.is_linked
     )
-
-
-async def _with_old_facts(
-    draft: Draft, version: Version, steps: list[Step], found: Found, claims: Claims, other: pa.Table | I64
-) -> list[Step]:
-    """With the times, withdrawals and types that earlier formats did not store, as a version knows them."""
-    steps = await dating.of_rows(draft.engine, version, steps, claims)
-    steps = await withdrawals.marked(draft.engine, version, steps, found, claims)
-    if found.revisions.any() and await withdrawals.goes_back_to(draft.engine, version, 2):
-        return steps + await old_rows.typing_steps(draft.engine, version, found.revisions, claims, other)
-    return steps
 
 
 def _with_mends(draft: Draft, decision: _Decision, ours: I64, lost: I64) -> tuple[I64, _Decision]:

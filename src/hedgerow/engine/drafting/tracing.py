@@ -12,7 +12,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import row_revisions, withdrawals
+from hedgerow.engine.cells import old, row_revisions, withdrawals
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ask, ask_steps, ask_times
 from hedgerow.engine.graph.version import Version
@@ -61,7 +61,7 @@ class _Walk:
         while self.waiting:
             version, at = self.waiting.pop()
             async for commit, parents, own in self.makers(at, await cells.revisions(version, at)):
-                if len(parents) == 1 and await withdrawals.is_revert(cells.engine, commit):
+                if len(parents) == 1 and await old.is_revert(cells.engine, commit):
                     await self.go_behind(commit, own)
                     continue
                 for question in (questions.share_a_put, questions.are_alike)[: len(parents)]:
@@ -85,7 +85,7 @@ async def rewritten(attempt: Attempt, cells: Cells, now: Version, then: Version,
 async def removed_again(cells: Cells, now: Version, then: Version, at: I64) -> I64:
     """Of cells that have no content in either version, those where it was restored between them, and detached."""
     found = await ask_times(cells, questions.removals_of_restored, now, then, at)
-    return joined(found[time] for time in await withdrawals.not_by_reverts(cells.engine, found))
+    return joined(found[time] for time in await old.not_by_reverts(cells.engine, found))
 
 
 async def had_payload(attempt: Attempt, cells: RowCells, version: Version, at: I64) -> I64:
@@ -167,5 +167,5 @@ async def _heed_the_source(
     steps = [(await row_revisions.read(engine, side.found.take(at))).steps for side in (theirs, ours)]
     is_corrected = await ask_steps(questions.has_superseded, steps[0], steps[1], len(at)) != 0
     removed = await ask_times(cells, questions.removals_of_content, merged, target, at)
-    withdrawn = joined(removed[time] for time in await withdrawals.not_by_reverts(engine, removed))
+    withdrawn = joined(removed[time] for time in await old.not_by_reverts(engine, removed))
     ours.copy_from(theirs, np.union1d(at[is_corrected], np.setdiff1d(joined(removed.values()), withdrawn)))

@@ -5,8 +5,8 @@ from collections.abc import AsyncIterator, Iterable
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.cells import lookup, withdrawals
-from hedgerow.engine.cells.withdrawals import LAST_UNMARKED_FORMAT, TAKEN_BACK
+from hedgerow.engine.cells import lookup, old, withdrawals
+from hedgerow.engine.cells.old import LAST_UNMARKED_FORMAT, TAKEN_BACK
 from hedgerow.engine.core import Engine
 from hedgerow.engine.drafting import rows
 from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
@@ -25,7 +25,7 @@ from hedgerow.format.states import LIVE, SEEN
 async def since(engine: Engine, claims: Claims, after: Rows, now: Rows) -> Mask:
     """Which of the ids that a commit left with no row have been withdrawn since."""
     found: Mask = ((after.found.rows | now.found.rows) == 0) & (now.found.revisions != 0)
-    if not await withdrawals.goes_back_to(engine, now.version, LAST_UNMARKED_FORMAT):
+    if not await old.goes_back_to(engine, now.version, LAST_UNMARKED_FORMAT):
         found &= after.found.revisions != now.found.revisions
     if len(at := np.flatnonzero(found)):
         found[at] = await ask_rows(
@@ -59,8 +59,8 @@ async def offered(
     )
     if not (len(found.rows) if returns else found.revisions.any()):
         return None
-    were = await withdrawals.read_rows(engine, before.version, found, claims)
-    sides = (await withdrawals.read_rows(engine, *after, claims), were) if returns else (were, [])
+    were = await old.read_rows(engine, before.version, found, claims)
+    sides = (await old.read_rows(engine, *after, claims), were) if returns else (were, [])
     return (await withdrawals.beyond(*sides, len(found.rows)))[1]
 
 
@@ -73,13 +73,13 @@ async def revert(
     """
     engine, versions = draft.engine, (before, after, draft.target)
     matches = await lookup.probe_live(engine, claims, *versions)
-    old, new, now = [await lookup.find(version, matches, len(claims.keys)) for version in versions]
-    if not len(at := np.flatnonzero(((old.rows | new.rows) == 0) & (now.revisions != 0))):
+    earlier, later, now = [await lookup.find(version, matches, len(claims.keys)) for version in versions]
+    if not len(at := np.flatnonzero(((earlier.rows | later.rows) == 0) & (now.revisions != 0))):
         return at, at
-    claims, old, new, now = claims.take(at), old.take(at), new.take(at), now.take(at)
+    claims, earlier, later, now = claims.take(at), earlier.take(at), later.take(at), now.take(at)
     were, became = [
-        await withdrawals.read_rows(engine, version, found, claims)
-        for version, found in ((before, old), (after, new))
+        await old.read_rows(engine, version, found, claims)
+        for version, found in ((before, earlier), (after, later))
     ]
     is_freed, _ = await withdrawals.beyond(were, became, len(at))
     is_withdrawn, made = await withdrawals.beyond(became, were, len(at))
@@ -92,7 +92,7 @@ async def revert(
         if len(which := np.flatnonzero(mask & (now.rows == 0))):
             await rows.join(draft, rows.Offer(claims, nothing, cells=made), policy, matches, which)
     shown = again & (now.rows != 0)
-    return now.rows[shown], old.revisions[shown]
+    return now.rows[shown], earlier.revisions[shown]
 
 
 async def unrevised(engine: Engine, before: Version, after: Version) -> AsyncIterator[Claims]:
@@ -129,6 +129,6 @@ async def named_by(engine: Engine, notes: Iterable[int], more: list[Claims]) -> 
 async def _old_notes(engine: Engine, version: Version, difference: Difference) -> list[int]:
     """Those that only this side of a difference has had."""
     numbers, ours, _ = difference.take((difference.theirs & SEEN == 0) & (difference.ours & LIVE == 0))
-    if len(numbers) and await withdrawals.goes_back_to(engine, version, LAST_UNMARKED_FORMAT):
-        return await withdrawals.old_notes(engine, numbers, ours)
+    if len(numbers) and await old.goes_back_to(engine, version, LAST_UNMARKED_FORMAT):
+        return await old.notes_among(engine, numbers, ours)
     return []

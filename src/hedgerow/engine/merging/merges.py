@@ -31,16 +31,8 @@ from hedgerow.engine.drafting import absorbing, extensions, keys, moves, revival
 from hedgerow.engine.drafting.draft import Draft, Source, proposal_of, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
-from hedgerow.engine.merging import (
-    bulk,
-    hidden_reruns,
-    left_out,
-    old_subsets,
-    reading_ahead,
-    renewals,
-    spare_bases,
-)
-from hedgerow.engine.notes import known_reverts, merge_notes, old_keys, old_undos, revert_screen, reverted
+from hedgerow.engine.merging import bulk, hidden_reruns, left_out, reading_ahead, spare_bases
+from hedgerow.engine.notes import known_reverts, merge_notes, old_formats, renewals, revert_screen, reverted
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format.change import Counts, Plan
@@ -184,7 +176,7 @@ class Merge:
         suspects = await revert_screen.concerning(draft, source, difference, forked, taken)
         await reverted.refuse_repeat(draft, self._action, source, suspects, taken)
         await reverted.note_merge(draft, source, forked)
-        await old_undos.check_merge(draft, self._action, source, self._policy == "source")
+        await old_formats.check_merge(draft, self._action, source, self._policy == "source")
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
         reverts = await known_reverts.beyond(attempt, draft.target, source, suspects, taken)
@@ -246,7 +238,7 @@ class _Planner:
         self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
         planned_anew = await self._take_all(of_rows, self._take_rows)
         await withdrawing.merge_unrevised(draft, self._source, difference, self._policy)
-        await old_subsets.bring_withdrawals(draft, self._source, self._policy)
+        await old_formats.bring_withdrawals(draft, self._source, self._policy)
         self._rows_are_joined = not (draft.conflicts.total or draft.clashes)
         await moves.carry(draft)
         for number, part in list(self._parts.items()):
@@ -260,7 +252,7 @@ class _Planner:
                 segments |= await self._note(await in_bulk.take_values(self._after, bool(self._wholes)))
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
         await hidden_reruns.check(draft, self._source, difference, self._policy)
-        await old_keys.take_back(draft, self._source)
+        await old_formats.take_back_keys(draft, self._source)
         await spare_bases.take_fresh(draft, self._policy)
         await moves.count(draft)
         extensions.of_merge(draft, self._source)

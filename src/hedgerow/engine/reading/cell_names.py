@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api.limits import key_column
-from hedgerow.engine.cells import dating, lookup, row_revisions, value_revisions
+from hedgerow.engine.cells import lookup, old, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -127,7 +127,7 @@ async def are_kept_out(
     found, is_out = await _find(engine, version, claims), np.zeros(len(ids), bool)
     if not producer:
         if len(at := np.flatnonzero(found.revisions)):
-            steps = await dating.read_rows(engine, version, found.take(at), claims.take(at))
+            steps = await old.read_dated_rows(engine, version, found.take(at), claims.take(at))
             is_out[at] = await _ask(steps, contents.take(at), or_successor)
         return is_out
     pairs = zip(

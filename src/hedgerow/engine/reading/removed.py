@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Sequence
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.cells import lookup, row_revisions, withdrawals
+from hedgerow.engine.cells import lookup, old, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import stored_cells
@@ -38,9 +38,7 @@ async def withdrawal_names(engine: Engine, versions: Sequence[Version], ids: pa.
     """An "id" and a "name" for each withdrawal that the first version which knows the id has not reverted."""
     owners, names = list[int](), list[bytes]()
     async for at, version, found, claims in _revised(engine, versions, ids):
-        _, cells = await withdrawals.beyond(
-            await withdrawals.read_rows(engine, version, found, claims), [], len(at)
-        )
+        _, cells = await withdrawals.beyond(await old.read_rows(engine, version, found, claims), [], len(at))
         which, own = stored_cells.names_of_removals(cells.to_pylist())
         owners, names = owners + at[which].tolist(), names + own
     return pa.table({"id": ids.take(pa.array(owners, pa.int64())), "name": pa.array(names, pa.binary())})

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Put, Removal
+from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Put, Removal
 from hedgerow.format.claims import I64
 
 NOW = -1
@@ -110,7 +110,7 @@ def from_names(
     """A revision of format 1 or 2. It supersedes all of its base but its own names and removals.
 
     Those formats kept no times. So a first put counts as made when the content was `written`, and all else as made
-    here, until `dating` finds it earlier.
+    here, until `cells.old.dating` finds it earlier.
     """
     puts, own = dict(base.puts), {*split(names), *split(removals)}
     if content:
@@ -140,3 +140,7 @@ def with_typed_removals(cell: Cell) -> Cell:
 
 def split(joined: bytes | None) -> list[bytes]:
     return [joined[at : at + NAME_BYTES] for at in range(0, len(joined), NAME_BYTES)] if joined else []
+
+
+def withdraw_again(name: bytes, time: int, cell: Cell, _: Namer) -> Cell:
+    return Cell(cell.puts, {**cell.removals, name: Removal(name, time, withdraws=True)}, cell.past)

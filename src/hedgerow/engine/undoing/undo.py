@@ -30,7 +30,7 @@ from hedgerow.engine.drafting.conflicts import Cause, Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.drafting.revivals import Rows
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.notes import merge_notes, old_undos, revert_screen, reverted
+from hedgerow.engine.notes import merge_notes, old_formats, revert_screen, reverted
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing, rows_at
@@ -227,7 +227,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     draft.reverted = commit_id
     await reverted.note_revert(draft, commit_id, undone, before, after)
     await revert_screen.note_revert(draft)
-    await old_undos.note_revert(draft, before, after)
+    await old_formats.note_revert(draft, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 

@@ -30,9 +30,6 @@ _Revision: TypeAlias = tuple[bytes, list[bytes], list[bytes]]
 async def steps(cells: Cells, sides: Sequence[Side], made: list[list[Step]]) -> list[list[Step]]:
     """Where one side has made all the other's replacements and then another, it has superseded what stands there."""
     found: list[list[Step]] = [[], []]
-    links = [link for side in sides for link in side.links]
-    if not all(side.links for side in sides) or not any((link.formats < 3).any() for link in links):
-        return found
     histories = [await _histories(cells, side) for side in sides]
     for ahead, behind in (0, 1), (1, 0):
         twins = [

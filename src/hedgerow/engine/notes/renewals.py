@@ -6,7 +6,7 @@ That revert spoke for the branch that was merged, and not for whoever has the wi
 
 import numpy as np
 
-from hedgerow.engine.cells import withdrawals
+from hedgerow.engine.cells import old
 from hedgerow.engine.drafting.cell_sets import RowCells, ask_times
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
@@ -48,7 +48,7 @@ async def _ended(
     side = await engine.commits.version(side_id)
     written = [each for each in revert.written.values() if each.producer == ROW_PRODUCER]
     had = undone.revisions[await side.states(undone.revisions) & (SEEN | LIVE) != 0]
-    noted = await withdrawals.old_notes(engine, had, await side.states(had))
+    noted = await old.notes_among(engine, had, await side.states(had))
     written += (
         await engine.segments.entries(noted)
     ).values()  # An earlier release's revert stored none of these.

@@ -6,7 +6,6 @@ a merge or a revert has no time. A revert is known by a new removal, by rows tha
 message, or by the hash of its request. Any other put counts as a write, which is the reading that refuses.
 """
 
-import re
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -16,7 +15,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells import lookup, value_revisions
+from hedgerow.engine.cells.old.formats import REVERT_MESSAGE
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import writers
@@ -31,41 +31,18 @@ from hedgerow.format.segment import LINK, Segment
 from hedgerow.format.states import SEEN
 from hedgerow.storage.objects import Absent
 
-REVERT_MESSAGE = re.compile("Revert [0-9a-f]{50}")
 
-
-async def of_rows(engine: Engine, version: Version, steps: list[Step], claims: Claims) -> list[Step]:
-    """The steps of a version's cells for the ids with these claims, and one that dates them if any needs it."""
-    if not len(at := _undated(steps)):
-        return steps
+async def of_rows(engine: Engine, version: Version, at: I64, claims: Claims) -> Step:
+    """The step that dates a version's cells at these indexes, for the ids with these claims."""
     numbers = lookup.met(await lookup.probe_past(engine, version, claims.take(at)))
-    return [*steps, await _step(engine, version, at, numbers, ROW_PRODUCER, ["names", "removals"])]
+    return await _step(engine, version, at, numbers, ROW_PRODUCER, ["names", "removals"])
 
 
-async def read_rows(engine: Engine, version: Version, found: lookup.Found, claims: Claims) -> list[Step]:
-    """The same, given where the version has those rows."""
-    return await of_rows(engine, version, (await row_revisions.read(engine, found)).steps, claims)
-
-
-async def of_values(
-    engine: Engine, version: Version, steps: list[Step], producer: str, key: str, rows: I64
-) -> list[Step]:
+async def of_values(engine: Engine, version: Version, at: I64, producer: str, key: str, rows: I64) -> Step:
     """As `of_rows`, for one key of these rows."""
-    if not len(at := _undated(steps)):
-        return steps
     numbers = await lookup.segments_of_values(engine, version, producer, rows[at])
     columns = [key + value_revisions.NAMES, key + value_revisions.REMOVALS]
-    return [*steps, await _step(engine, version, at, numbers, producer, columns)]
-
-
-def _undated(steps: list[Step]) -> I64:
-    found = [
-        step.at[each.values.is_valid().to_numpy(zero_copy_only=False)]
-        for step in steps
-        for each in step.inputs
-        if each.kind == "legacy" and each.values.null_count < len(step.at)
-    ]
-    return distinct(np.concatenate([np.zeros(0, np.int64), *found]))
+    return await _step(engine, version, at, numbers, producer, columns)
 
 
 async def _step(
