@@ -291,4 +291,19 @@ def test_a_busy_node_keeps_a_caller_that_has_no_better_choice(clock, others):
             nodes.note_answer(node, 503)
         else:
             node.hear_busy()
+    if others == "refusing":
+        clock.now += 2
+        nodes.note_answer(busy, 200)
     assert nodes.choose(connection, False, None) == (connection, busy)
+
+
+def test_the_calls_that_a_failover_refuses_do_not_turn_to_the_former_leader(clock):
+    nodes, former, *rest = nodes_at(1, 2, 3, 4)
+    former.hear_busy()
+    for node in rest:
+        nodes.note_answer(node, 503)
+    clock.now += 0.7
+    assert start_calls(nodes, 100, rest[0])[0] == 0
+    nodes.note_answer(rest[1], 200)
+    clock.now += 5
+    assert start_calls(nodes, 100)[0] == 0

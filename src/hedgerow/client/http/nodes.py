@@ -2,7 +2,7 @@
 
 A node that fails is *down* until it passes a check of its health, which no call waits for. Any other has a *cost*: the
 calls that it has from this process, times how slow it has lately been. A node that costs far more than most is passed
-over, and keeps its connections. So is one that says it is *busy*, except by a caller whom another has just failed.
+over, and keeps its connections. So is one that says it is *busy*, for as long as the others serve.
 `journal/no-stall.md` and `journal/sparing-the-leader.md` have the measurements.
 """
 
@@ -102,11 +102,8 @@ class Node:
         return self._heard_at >= self.nodes.roll_at
 
     def cost(self) -> float:
-        return (len(self.calls) + 1) * exp(self.slowness) + _REFUSAL_COST * self.has_refused
-
-    @property
-    def has_refused(self) -> bool:
-        return monotonic() - self.refused_at < _REFUSAL_SECONDS
+        has_refused = monotonic() - self.refused_at < _REFUSAL_SECONDS
+        return (len(self.calls) + 1) * exp(self.slowness) + _REFUSAL_COST * has_refused
 
     @property
     def slowness(self) -> float:
@@ -135,6 +132,8 @@ class Nodes:
         self.roll_at = -inf
         self.busy_until = -inf
         """The latest of any node's."""
+        self._refused_since = inf
+        """The first refusal since a node that is not busy last served a call."""
 
     @property
     def silence_seconds(self) -> float:
@@ -147,10 +146,10 @@ class Nodes:
         for node in self.all.values():
             if node.is_down and node.check_at <= monotonic() and not self._spares_checks():
                 self._start_check(node)
-        if failed:
-            node = self._cheapest(failed)
-            return self._take([each for each in list(self._idle) if each.address == node.address]), node
         avoided = self.avoided()
+        if failed:
+            node = self._cheapest(failed, avoided)
+            return self._take([each for each in list(self._idle) if each.address == node.address]), node
         connection = self._take([wanted] if wanted else [], avoided) or self._take(
             list(self._idle)[:: -1 if newest else 1], avoided
         )
@@ -159,13 +158,15 @@ class Nodes:
         return None, self._cheapest(None, avoided)
 
     def avoided(self) -> Collection[Address]:
-        """The busy nodes, if the other nodes that serve this process outnumber them."""
-        if (now := monotonic()) >= self.busy_until:
+        """The busy nodes, if the others outnumber them and have not refused every call for longer than a failover.
+
+        In a failover a busy node has no calls, and so would seem the cheapest. But it is the leader that has failed.
+        """
+        if (now := monotonic()) >= self.busy_until or now - self._refused_since > SILENCE_SECONDS:
             return ()
         up = [node for node in self.all.values() if not node.is_down]
         busy = {node.address for node in up if now < node.busy_until}
-        others = sum(not (node.address in busy or node.has_refused) for node in up)
-        return busy if others > len(busy) else ()
+        return busy if len(up) > 2 * len(busy) else ()
 
     def _spares_checks(self) -> bool:
         """A check costs a handshake, which an overloaded cluster cannot afford. A lone caller needs only one node."""
@@ -218,6 +219,9 @@ class Nodes:
         node.is_down, node.is_trusted = False, True
         if status == HTTPStatus.SERVICE_UNAVAILABLE:
             node.refused_at = monotonic()
+            self._refused_since = min(self._refused_since, node.refused_at)
+        elif monotonic() >= node.busy_until:
+            self._refused_since = inf
 
     def note_time(self, node: Node, kind: type, seconds: float) -> None:
         taken = log(max(seconds, _QUICK_SECONDS))
