@@ -103,7 +103,8 @@ class Session:
 
     def _submit(self, request: Operation, data: pa.Table | None) -> Any:
         if isinstance(request, ImportRows):
-            return uploads.import_rows(replace(self, token=None, doubted=set()).call, request, data)
+            call = replace(self, token=None, doubted=set()).call
+            return uploads.import_rows(call, request, data, lends=not self.is_remote)
         return self.call(request, data)
 
     def _submit_alone(

@@ -17,7 +17,7 @@ from hedgerow.errors import InvalidInput, OpIdReused, Unavailable
 from hedgerow.format import keyed_rows, payloads
 from hedgerow.format.links import LINK
 from hedgerow.service.messages import ImportRows
-from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
+from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart, lent
 from hedgerow.util.threads import Pool
 
 PARTS_AT_ONCE = 4
@@ -30,24 +30,26 @@ Call: TypeAlias = Callable[..., Any]
 """`Session.call`."""
 
 
-def import_rows(call: Call, request: ImportRows, data: pa.Table) -> Any:
+def import_rows(call: Call, request: ImportRows, data: pa.Table, *, lends: bool = False) -> Any:
+    """It `lends` its chunks only to a store that runs in this process."""
     is_linked = request.is_measured and LINK in data.column_names  # Only the importer makes links.
     if (plain := data if is_linked else _worth_dividing(data)) is None:
         return call(request, data)
     try:
-        return _upload(call, request, plain)
+        return _upload(call, request, plain, lends)
     except Unavailable as error:
         raise (error if error.op_id else Unavailable(str(error), request.op_id)) from None
 
 
 def as_part(chunks: Iterable[memoryview]) -> pa.Table:
     """Of a type that is never sent as a light page, which would cost two copies."""
-    listed = list(chunks)
-    bounds = np.array([0, *accumulate(map(len, listed))], np.int64)
-    joined = np.concatenate(
-        [np.frombuffer(it, np.uint8) for it in listed or [memoryview(b"")]]
-    )  # Without the interpreter lock.
-    buffers = [None, pa.py_buffer(bounds), pa.py_buffer(joined)]
+    listed = list(map(pa.py_buffer, chunks))
+    bounds = [0, *accumulate(map(len, listed))]
+    if len({it.address - at for it, at in zip(listed, bounds, strict=False)}) == 1:  # They lie side by side.
+        joined = pa.foreign_buffer(listed[0].address, bounds[-1], listed)
+    else:  # NumPy copies without the interpreter lock.
+        joined = pa.py_buffer(np.concatenate([np.frombuffer(it, np.uint8) for it in listed or [b""]]))
+    buffers = [None, pa.py_buffer(np.array(bounds, np.int64)), joined]
     return pa.table({"chunk": pa.Array.from_buffers(pa.large_binary(), len(listed), buffers)})
 
 
@@ -71,18 +73,22 @@ def _worth_dividing(data: pa.Table) -> pa.Table | None:
     return None
 
 
-def _upload(call: Call, request: ImportRows, data: pa.Table) -> Any:
+def _upload(call: Call, request: ImportRows, data: pa.Table, lends: bool) -> Any:
     hold = HoldUpload(request.branch, os.urandom(8).hex())
     with Pool(_HASHING_THREADS, "hedgerow-hash") as pool:
         table, promises, chunks = keyed_rows.divide(data, call(hold), pool.map)
     keyed = ImportKeyed(**msgspec.structs.asdict(request), upload=hold.upload, promises=promises)
     for _ in range(_MOST_ROUNDS):
         try:
+            if lends:
+                lent[hold.upload] = chunks
             answer = call(keyed, table)
         except OpIdReused:
             if request.is_measured:  # No earlier release sent one.
                 raise
             return call(msgspec.structs.replace(keyed, former_digests=_former_digests(data)), table)
+        finally:
+            lent.pop(hold.upload, None)
         if not isinstance(answer, Lacking):
             return answer
         if keyed.sent_after is None:

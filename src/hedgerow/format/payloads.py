@@ -24,6 +24,8 @@ PLACE = struct.Struct("<Q24sIIQ")
 """A segment's number and object, and then an offset in that, a size and a checksum."""
 _NAME_BYTES = 16
 _HASH_BYTES = 32
+_JOINED_BYTES = 512 << 10
+"""BLAKE3 is a third quicker on one input than on a short one and then a long one. Up to here, that repays a copy."""
 _NO_SEGMENT = bytes(8)
 
 T = TypeVar("T")
@@ -34,8 +36,10 @@ class Hash:
 
     def __init__(self, size_bytes: int, data: Bytes = b"") -> None:
         self._size = size_bytes.to_bytes(8, "little")
-        self._state = blake3(b"\1" + self._size)
-        self.update(data)
+        if len(data) <= _JOINED_BYTES:
+            self._state = blake3(b"".join([b"\1", self._size, data]))
+        else:
+            self._state = blake3(b"\1" + self._size).update(data)
 
     def update(self, data: Bytes) -> None:
         self._state.update(data)

@@ -1,5 +1,6 @@
 """The requests of an import whose large payloads are sent apart from its rows."""
 
+from collections.abc import Mapping
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -10,6 +11,12 @@ from hedgerow.format.keyed_rows import Promise
 from hedgerow.service.messages import ImportRows
 
 UploadId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
+
+lent: dict[str, Mapping[bytes, memoryview]] = {}
+"""By upload, the chunks of the imports that this process is making into folders, under the keys that it worked out.
+
+A folder's engine runs in the same process, so it takes the chunks from here, and needs no parts sent.
+"""
 
 
 class _ForBranch(Request[str], frozen=True):

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from io import BytesIO
 
 from blake3 import blake3
 
@@ -33,10 +34,11 @@ def named(objects: Objects | None, epoch: int, parts: Sequence[Bytes]) -> tuple[
     """A new object's name and bytes: the parts, and perhaps two more bytes at the end, which readers must ignore."""
     if not (isinstance(objects, Choosing) and (is_good := objects.good_names(sum(map(len, parts))))):
         return object_name(epoch, data := b"".join(parts)), data  # BLAKE3 is quicker on one long input.
-    hasher = blake3()
-    for part in parts:
-        hasher.update(part)
-    for salt in _SALTS:
-        if is_good(hasher.copy().update(salt).digest(2)):
-            break
-    return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), b"".join([*parts, salt])
+    joined = BytesIO(b"".join([*parts, _SALTS[0]]))  # It takes, changes and gives its bytes without a copy.
+    with joined.getbuffer() as view:
+        hasher = blake3(view[:-SALT_BYTES])
+        for salt in _SALTS:
+            if is_good(hasher.copy().update(salt).digest(2)):
+                break
+        view[-SALT_BYTES:] = salt
+    return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), joined.getvalue()
