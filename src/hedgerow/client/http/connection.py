@@ -25,6 +25,8 @@ from hedgerow.service import wire
 T = TypeVar("T", bytes, int)
 U = TypeVar("U")
 Address = tuple[str, int]
+Body = bytes | memoryview | list[bytes | memoryview]
+"""A list is sent piece by piece, which spares a copy."""
 
 _MAX_BODY_BYTES = 16 << 30
 _SEND_BYTES = 1 << 20
@@ -92,27 +94,29 @@ class Connection:
         return self.reusable and not self._input
 
     def post(
-        self, path: str, token: str, body: bytes | memoryview, deadline: float, header: str = ""
+        self, path: str, token: str, body: Body, deadline: float, header: str = ""
     ) -> tuple[int, memoryview]:
         """The status and the body of the answer. The deadline is in `time.monotonic` seconds.
 
         It starts again whenever the node says that more of the request has come, and no answer that moves is cut off.
         """
+        pieces = body if isinstance(body, list) else [body]
+        size_bytes = sum(map(len, pieces))
         head = (
             f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n{USER_AGENT}{header}"
-            f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+            f"Authorization: Bearer {token}\r\nContent-Length: {size_bytes}\r\n\r\n"
         ).encode()
         self._began = self._moved_at = time.monotonic()
         self._deadline, self._allowed_seconds, self.progressed_at = deadline, deadline - self._began, None
         if self._is_sent_on:
             self._dial()
         self._set_timeout(QUIET_SECONDS)
-        if len(body) <= _JOINED_BYTES:
-            self._upload(memoryview(head + body))
+        if size_bytes <= _JOINED_BYTES:
+            self._upload(b"".join([head, *pieces]))
         else:
             self._cork(True)
             self._socket.sendall(head)
-            self._upload(memoryview(body))
+            self._upload(*pieces)
             self._cork(False)
         while not (answer := self._final_head()):
             self._check()
@@ -166,13 +170,16 @@ class Connection:
             raise TimeoutError("it fell silent")
         return left
 
-    def _upload(self, unsent: memoryview) -> None:
-        while len(unsent):
+    def _upload(self, *pieces: bytes | memoryview) -> None:
+        unsent = [memoryview(piece) for piece in reversed(pieces) if len(piece)]
+        while unsent:
             self._check()
             try:
-                unsent = unsent[self._socket.send(unsent[:_SEND_BYTES]) :]
+                unsent[-1] = unsent[-1][self._socket.send(unsent[-1][:_SEND_BYTES]) :]
                 self._moved_at = time.monotonic()
-                if len(unsent):
+                if not unsent[-1]:
+                    unsent.pop()
+                else:
                     self._drain()
             except OSError as error:
                 self._drain()
@@ -180,7 +187,7 @@ class Connection:
                     if not isinstance(error, TimeoutError):
                         raise
                     self._set_timeout(min(self._patience(), QUIET_SECONDS))
-            if len(unsent) and self._final_head():  # A refusal can come before the end.
+            if unsent and self._final_head():  # A refusal can come before the end.
                 self.reusable = False
                 return
 

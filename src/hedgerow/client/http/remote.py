@@ -24,6 +24,7 @@ from hedgerow.service import wire
 from hedgerow.service.messages import CreateRef, Operation, Read, Take
 from hedgerow.service.questions import GetParts, Sift, Tally
 from hedgerow.service.ranges import PLAN, PLANNABLE
+from hedgerow.service.uploads import PutPart
 
 _STREAMED = Read, GetParts, Sift, Tally
 _MOST_MAKERS = 1024
@@ -79,14 +80,15 @@ class Remote:
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
         try:
-            body = wire.encode_request(request, data)
+            is_part = isinstance(request, PutPart)  # Its one large buffer is sent from where it lies.
+            body = wire.encode_parts(request, data) if is_part else [wire.encode_request(request, data)]
         except (pa.ArrowInvalid, pa.ArrowCapacityError) as error:
             raise InvalidInput(f"the data cannot be sent: {error}") from None
-        if len(body) > limits.MAX_WRITE_BYTES:
-            raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {len(body):,}")
+        if (size_bytes := sum(map(len, body))) > limits.MAX_WRITE_BYTES:
+            raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {size_bytes:,}")
         is_read = request.access == "read"
         nodes, thread = self._nodes, self._thread
-        is_small_write = isinstance(request, Operation) and len(body) <= SMALL_OPERATION_BYTES
+        is_small_write = isinstance(request, Operation) and size_bytes <= SMALL_OPERATION_BYTES
         tls = self._writers_tls if is_small_write else nodes.tls
         wanted = None if is_read else self._knowing(request, data)
         # A stream asks again when its slowest answer comes, so the newest connection leads to its busiest front.

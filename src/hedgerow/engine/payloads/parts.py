@@ -23,7 +23,7 @@ from hedgerow.format.records import PART_PRODUCER, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import Bytes
-from hedgerow.storage.refs import BULK_KEYS
+from hedgerow.storage.refs import BULK_KEYS, Entry
 from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
 
@@ -61,6 +61,13 @@ async def find(engine: Engine, keys: Collection[bytes], new_after: int | None = 
     Where several parts have a chunk, all writers choose the same one, so that the others can be collected.
     """
     (stored_end,) = await engine.refs.get(records.LOG_END)
+    return await find_upto(engine, keys, stored_end, new_after)
+
+
+async def find_upto(
+    engine: Engine, keys: Collection[bytes], stored_end: Entry | None, new_after: int | None = None
+) -> Found:
+    """`find`, for a caller who has just read `LOG_END`."""
     end = decode(stored_end.value, type=int) if stored_end else 0
     if not (end and keys):
         return Found({}, [], end)

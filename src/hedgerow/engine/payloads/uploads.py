@@ -58,9 +58,9 @@ async def take_part(engine: Engine, token: str, given: Sequence[Bytes]) -> None:
     chunks = await offload(4 * sum(map(len, given)), lambda: {payloads.key_of(each): each for each in given})
     async with Lease(engine.refs) as lease:
         for _ in range(_CLOSED_EPOCHS):
-            fence, _, _ = await engine.read([], [])
+            fence, (end,), _ = await engine.read([records.LOG_END], [])
             lease.cover(fence.epoch)
-            found = (await parts.find(engine, chunks)).held
+            found = (await parts.find_upto(engine, chunks, end)).held
             with suppress(Stale):
                 if lacking := {key: chunk for key, chunk in chunks.items() if key not in found}:
                     await parts.store(engine, fence, token, lacking)
