@@ -1,5 +1,6 @@
 """Payloads that lie apart from their rows: what is sent, what is stored, and that nobody can tell otherwise."""
 
+import asyncio
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -15,10 +16,12 @@ from hedgerow import Conflict, InvalidInput, NotFound, OpIdReused, Unavailable, 
 from hedgerow.client import uploads
 from hedgerow.client.session import Session
 from hedgerow.engine.coordination import lease
+from hedgerow.engine.payloads import parts
 from hedgerow.format import keyed_rows, payloads
 from hedgerow.service import tokens
 from hedgerow.service.messages import ImportRows
 from hedgerow.service.uploads import HoldUpload, ImportKeyed, PutPart
+from hedgerow.util.tasks import map_limited
 
 CLIP = 128 << 10
 
@@ -33,15 +36,21 @@ def with_text(rows, text):
 
 @pytest.fixture
 def sent(monkeypatch):
-    """The bytes of each part that was sent."""
-    sizes, call = [], Session.call
+    """The bytes of each part that was sent, or that a folder took from what it was lent."""
+    sizes, call, store = [], Session.call, parts.store
 
     def counting(session, request, data=None):
         if isinstance(request, PutPart):
             sizes.append(data.nbytes - 8 * len(data))
         return call(session, request, data)
 
+    def storing(engine, fence, token, chunks, **options):
+        if uploads.lent:
+            sizes.append(sum(map(len, chunks.values())))
+        return store(engine, fence, token, chunks, **options)
+
     monkeypatch.setattr(Session, "call", counting)
+    monkeypatch.setattr(parts, "store", storing)
     return sizes
 
 
@@ -129,7 +138,44 @@ def test_a_rerun_and_a_correction_store_no_audio(folder, sent):
     assert column(folder, "main", "p/k")["c0"] == 1
 
 
-def test_reruns_in_step_keep_one_copy(folder, monkeypatch):
+def test_only_a_folder_is_lent_the_chunks_and_only_during_the_call(store, n, monkeypatch):
+    rows, seen, call = clips(40), [], Session.call
+
+    def noting(session, request, data=None):
+        seen.append((type(request), bool(uploads.lent)))
+        return call(session, request, data)
+
+    branch = store.create_branch(n.main)
+    with monkeypatch.context() as patch:
+        patch.setattr(Session, "call", noting)
+        branch.import_rows(rows)
+        with pytest.raises(Conflict):
+            branch.import_rows(clips(40))
+
+    sends = {(ImportKeyed, False), (PutPart, False)} if store.session.is_remote else {(ImportKeyed, True)}
+    assert {it for it in seen if it[0] in (ImportKeyed, PutPart)} == sends and not uploads.lent
+    assert scan(store, n.main).equals(rows)
+
+
+@pytest.mark.parametrize(
+    ("bounds", "count"),
+    [
+        ([], 0),
+        ([(0, 3), (3, 9)], 1),
+        ([(0, 3), (4, 9)], 2),
+        ([(3, 9), (0, 3)], 2),
+        ([(0, 2), (2, 3), (0, 3)], 2),
+    ],
+)
+def test_a_part_has_its_chunks_wherever_they_lie(bounds, count):
+    chunks = [memoryview(b"abcdefghi")[start:stop] for start, stop in bounds]
+
+    assert len(runs := payloads.runs(chunks)) == count and b"".join(runs) == b"".join(chunks)
+    assert uploads.as_part(chunks)["chunk"].to_pylist() == chunks
+
+
+@pytest.mark.parametrize("lends", [False, True])
+def test_reruns_in_step_keep_one_copy(folder, monkeypatch, lends):
     rows, barrier, call = clips(128), Barrier(2), Session.call
     branches = folder.create_branch("a"), folder.create_branch("b")
 
@@ -138,7 +184,17 @@ def test_reruns_in_step_keep_one_copy(folder, monkeypatch):
             barrier.wait(30)
         return call(session, request, data)
 
+    async def storing_in_step(work, groups, at_once):
+        await asyncio.to_thread(barrier.wait, 30)
+        stored = await map_limited(work, groups, at_once)
+        await asyncio.to_thread(barrier.wait, 30)
+        return stored
+
     monkeypatch.setattr(Session, "call", in_step)
+    if lends:
+        monkeypatch.setattr("hedgerow.engine.payloads.uploads.map_limited", storing_in_step)
+    else:
+        monkeypatch.setattr(uploads, "lent", {})
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(hedgerow.Branch.import_rows, branches, [rows, rows.slice(10)]))
 
@@ -158,6 +214,7 @@ def crash_after_two_parts(branch, rows, monkeypatch):
 
     with monkeypatch.context() as patch, pytest.raises(Unavailable) as raised:
         patch.setattr(uploads, "PARTS_AT_ONCE", 1)
+        patch.setattr(uploads, "lent", {})  # The engine does not see this one, so a folder is sent parts too.
         patch.setattr(Session, "call", failing)
         branch.import_rows(rows, op_id=branch.name + "/crashed")
     assert raised.value.op_id == branch.name + "/crashed"

@@ -241,6 +241,7 @@ def test_a_refusal_of_an_op_id_that_was_just_drawn_costs_no_other_call(own, monk
 
 
 def test_that_holds_from_one_call_of_an_upload_to_the_next(own, monkeypatch):
+    monkeypatch.setattr("hedgerow.client.uploads.lent", {})  # The engine does not see it, and asks for parts.
     failing(monkeypatch, Unavailable("silent"), kinds=ImportKeyed)
     failing(monkeypatch, Unauthorized("revoked"), kinds=PutPart)
     failing(monkeypatch, Unauthorized("revoked"), kinds=BarTries)

@@ -18,7 +18,7 @@ from hedgerow.collect.routine import Collector
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import keyed_rows, payloads, records
 from hedgerow.service import messages
-from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
+from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart, lent
 
 SMALL_PARTS = [(payloads, "PART_BYTES", 20_000)]
 
@@ -49,12 +49,18 @@ class Lab:
         self.sent.clear()
         return self
 
-    async def upload(self, process, branch, names, seconds_a_part=0):
+    async def upload(self, process, branch, names, seconds_a_part=0, lends=False):
         """What a client does, but it gives up at the first failure."""
         hold = HoldUpload(branch, self.world.random.randbytes(8).hex())
         data, promises, chunks = keyed_rows.divide(rows_of(names), await process.request(hold))
         request = ImportKeyed(branch, op_id=hold.upload, upload=hold.upload, promises=promises)
         self.commits[request.op_id] = names
+        if lends:
+            lent[hold.upload] = chunks
+            try:
+                return await process.request(request, data)
+            finally:
+                lent.pop(hold.upload, None)
         while isinstance(answer := await process.request(request, data), Lacking):
             for part in payloads.in_parts({key: chunks[key] for key in answer.keys}):
                 for _ in range(seconds_a_part // 2):
@@ -130,11 +136,11 @@ def test_a_full_collection_stops(meanwhile, crash):
 
 
 @pytest.mark.parametrize("crash", [False, True])
-@pytest.mark.parametrize("is_whole", [False, True])
-def test_a_writer_stops_while_what_it_found_is_collected(is_whole, crash):
+@pytest.mark.parametrize("way", ["sent", "lent", "whole"])
+def test_a_writer_stops_while_what_it_found_is_collected(way, crash):
     async def write(lab):
-        if not is_whole:
-            return await lab.upload(lab.subject, "main", "acegX")
+        if way != "whole":
+            return await lab.upload(lab.subject, "main", "acegX", lends=way == "lent")
         lab.commits["whole"] = "acegX"
         return await lab.subject.request(messages.ImportRows("main", op_id="whole"), rows_of("acegX"))
 

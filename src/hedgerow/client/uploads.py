@@ -43,13 +43,11 @@ def import_rows(call: Call, request: ImportRows, data: pa.Table, *, lends: bool 
 
 def as_part(chunks: Iterable[memoryview]) -> pa.Table:
     """Of a type that is never sent as a light page, which would cost two copies."""
-    listed = list(map(pa.py_buffer, chunks))
-    bounds = [0, *accumulate(map(len, listed))]
-    if len({it.address - at for it, at in zip(listed, bounds, strict=False)}) == 1:  # They lie side by side.
-        joined = pa.foreign_buffer(listed[0].address, bounds[-1], listed)
-    else:  # NumPy copies without the interpreter lock.
-        joined = pa.py_buffer(np.concatenate([np.frombuffer(it, np.uint8) for it in listed or [b""]]))
-    buffers = [None, pa.py_buffer(np.array(bounds, np.int64)), joined]
+    listed = list(chunks)
+    bounds = np.array([0, *accumulate(map(len, listed))], np.int64)
+    runs = [np.frombuffer(it, np.uint8) for it in payloads.runs(listed) or [b""]]
+    joined = runs[0] if len(runs) == 1 else np.concatenate(runs)  # Without the interpreter lock.
+    buffers = [None, pa.py_buffer(bounds), pa.py_buffer(joined)]
     return pa.table({"chunk": pa.Array.from_buffers(pa.large_binary(), len(listed), buffers)})
 
 

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate, groupby
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -24,8 +25,6 @@ PLACE = struct.Struct("<Q24sIIQ")
 """A segment's number and object, and then an offset in that, a size and a checksum."""
 _NAME_BYTES = 16
 _HASH_BYTES = 32
-_JOINED_BYTES = 512 << 10
-"""BLAKE3 is a third quicker on one input than on a short one and then a long one. Up to here, that repays a copy."""
 _NO_SEGMENT = bytes(8)
 
 T = TypeVar("T")
@@ -36,10 +35,8 @@ class Hash:
 
     def __init__(self, size_bytes: int, data: Bytes = b"") -> None:
         self._size = size_bytes.to_bytes(8, "little")
-        if len(data) <= _JOINED_BYTES:
-            self._state = blake3(b"".join([b"\1", self._size, data]))
-        else:
-            self._state = blake3(b"\1" + self._size).update(data)
+        self._state = blake3(b"\1" + self._size)
+        self.update(data)
 
     def update(self, data: Bytes) -> None:
         self._state.update(data)
@@ -172,3 +169,12 @@ def in_parts(chunks: Mapping[bytes, T]) -> Iterator[dict[bytes, T]]:
         room -= size_of(key)
     if part:
         yield part
+
+
+def runs(chunks: Iterable[Bytes]) -> list[memoryview]:
+    """The same bytes, with one view for chunks that lie side by side in memory, as those of one array do."""
+    buffers = list(map(pa.py_buffer, chunks))
+    starts = accumulate(map(len, buffers), initial=0)
+    shifted = groupby(buffers, lambda buffer: buffer.address - next(starts))
+    groups = (list(group) for _, group in shifted)
+    return [memoryview(pa.foreign_buffer(it[0].address, sum(map(len, it)), it)).cast("B") for it in groups]

@@ -55,6 +55,12 @@ class Found(NamedTuple):
     log_end: int
 
 
+class Stored(NamedTuple):
+    held: dict[bytes, Held]
+    has_rivals: bool
+    """Whether earlier parts have some of its chunks. Their writers may yet write those parts again."""
+
+
 async def find(engine: Engine, keys: Collection[bytes], new_after: int | None = None) -> Found:
     """A chunk is held only by a part that is as safe as a new one. Those after `new_after` are, and are not read.
 
@@ -101,21 +107,23 @@ async def load(engine: Engine, keys: Sequence[bytes], held: Mapping[bytes, Held]
     return await apart.load(engine.objects, pa.nulls(len(keys), pa.binary()), where)
 
 
-async def store(engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes]) -> dict[bytes, Held]:
-    """Store one part's worth of chunks, which were not found.
+async def store(
+    engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], among_bytes: int = 0
+) -> Stored:
+    """Store one part's worth of chunks, which were not found. One `among_bytes` of others is encoded in a thread.
 
     Reruns side by side send the same chunks at once. A chunk belongs to the first part in the log that has it, and a
     part with chunks that belong to others is written again without them.
     """
-    number, entry, written = await _write(engine, fence, token, chunks)
+    number, entry, written = await _write(engine, fence, token, chunks, among_bytes)
     met = await engine.index.overlapping(number, entry, _claims(engine, chunks), number - 1)
     if all(other >= number for other in met):
-        return written
+        return Stored(written, has_rivals=False)
     found = written | (await find(engine, chunks, number - 1)).held
     own = {key: chunk for key, chunk in chunks.items() if found[key].number == number}
     if 0 < len(own) < len(chunks):
-        found |= (await _write(engine, fence, token, own, origin=number))[2]
-    return found
+        found |= (await _write(engine, fence, token, own, among_bytes, origin=number))[2]
+    return Stored(found, has_rivals=True)
 
 
 def encode(
@@ -131,17 +139,17 @@ def encode(
     columns = {name: pa.array(each, t) for (name, t), each in zip(_COLUMNS.items(), lists, strict=True)}
     described = epoch, token, PART_PRODUCER, tuple(columns), columns, claims
     encoded = segment.encode(
-        *described, objects=engine.objects, chunks=chunks.values(), origin=origin, nonce=nonce
+        *described, objects=engine.objects, chunks=payloads.runs(chunks.values()), origin=origin, nonce=nonce
     )
     return encoded, lists
 
 
 async def _write(
-    engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], origin: int = 0
+    engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], among_bytes: int, origin: int = 0
 ) -> tuple[int, Segment, dict[bytes, Held]]:
     nonce = os.urandom(segment.NONCE_BYTES)
     (entry, data, packed), lists = await offload(
-        4 * sum(map(len, chunks.values())), encode, engine, fence.epoch, token, chunks, nonce, origin
+        among_bytes, encode, engine, fence.epoch, token, chunks, nonce, origin
     )
     engine.index.announce(entry, packed)
     with putting_cold():

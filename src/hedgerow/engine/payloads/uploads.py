@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
 
@@ -25,6 +26,8 @@ from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, offload
 
 _CLOSED_EPOCHS = 3
+_STORED_AT_ONCE = 8
+"""Parts of chunks that are at hand. Those that are ready together share a transaction."""
 
 
 class Lacking(Exception):
@@ -55,7 +58,7 @@ async def _note(engine: Engine) -> dict[str, bytes]:
 
 async def take_part(engine: Engine, token: str, given: Sequence[Bytes]) -> None:
     """The keys are worked out here, so a chunk is only ever found under its own."""
-    chunks = await offload(4 * sum(map(len, given)), lambda: {payloads.key_of(each): each for each in given})
+    chunks = {payloads.key_of(each): each for each in given}
     async with Lease(engine.refs) as lease:
         for _ in range(_CLOSED_EPOCHS):
             fence, (end,), _ = await engine.read([records.LOG_END], [])
@@ -130,10 +133,13 @@ class Rows:
         if lacking:
             await engine.refs.commit({}, await _note(engine))
             groups = payloads.in_parts({key: self._at_hand[key] for key in lacking})
-            for stored in await map_limited(
-                lambda part: parts.store(engine, attempt.fence, token, part), groups, PARTS_AT_ONCE
-            ):
-                held |= stored
+            store = partial(
+                parts.store, engine, attempt.fence, token, among_bytes=sum(map(payloads.size_of, lacking))
+            )
+            for each in (stored := await map_limited(store, groups, _STORED_AT_ONCE)):
+                held |= each.held
+            if any(each.has_rivals for each in stored):
+                held |= (await parts.find(engine, lacking, log_end)).held
         if not self._at_hand:
             await self._prove(engine, token, held)
         if unsound:
