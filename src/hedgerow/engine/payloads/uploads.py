@@ -155,6 +155,8 @@ class Rows:
     def _chunks_of(self, key: bytes) -> list[bytes]:
         if (promise := self._promises.get(key)) is None:
             raise InvalidInput("a payload is named by its hash, but has no proof")
+        if not promise.chunks and payloads.size_of(key) <= payloads.PART_BYTES:
+            return [key]
         chunks = promise.chunks or [key]
         sizes = [payloads.size_of(chunk) * (len(chunk) == KEY_BYTES) for chunk in chunks]
         if sum(sizes) != payloads.size_of(key) or not 0 < min(sizes) <= max(sizes) <= payloads.PART_BYTES:
