@@ -45,7 +45,7 @@ def as_part(chunks: Iterable[memoryview]) -> pa.Table:
     """Of a type that is never sent as a light page, which would cost two copies."""
     listed = list(chunks)
     bounds = np.array([0, *accumulate(map(len, listed))], np.int64)
-    runs = [np.frombuffer(it, np.uint8) for it in payloads.runs(listed) or [b""]]
+    runs = [np.frombuffer(it, np.uint8) for it in payloads.runs(listed) or [memoryview(b"")]]
     joined = runs[0] if len(runs) == 1 else np.concatenate(runs)  # Without the interpreter lock.
     buffers = [None, pa.py_buffer(bounds), pa.py_buffer(joined)]
     return pa.table({"chunk": pa.Array.from_buffers(pa.large_binary(), len(listed), buffers)})
