@@ -49,7 +49,7 @@ _WRITERS_REMEMBERED = 1 << 18
 _DERIVATIONS_REMEMBERED = 1024
 _PINS_REMEMBERED = 4096
 _SEARCH_BYTES = 384 << 20
-"""Enough for a billion rows that have all changed."""
+"""The memory for `Engine.searches`, which is enough for a billion rows that have all changed."""
 
 
 class Committer(Protocol):
@@ -89,7 +89,7 @@ async def _nothing() -> None:
 class Engine:
     store: Incarnation
     refs: Refs
-    """They are bound to `store`."""
+    """The metadata store, bound to this incarnation of the store."""
     objects: Objects
     log: Log
     index: Index
@@ -100,13 +100,14 @@ class Engine:
     views: Cache[Version]
     leaves: Serials
     states: Facts
-    """Those that views have checked, by the serial of their leaf and their place in it."""
+    """The segments' states that views have checked, by the serial of their leaf and their place in it."""
     tables: SortedTables
     merged: Cache[Fence]
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
     answers: Answers
     role: bytes = b""
-    """As it was at the opening. A process opens the store again when it changes."""
+    """The store's role, such as being restored, as it was at the opening. A process opens the store again when that
+    changes."""
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
     running: Running = field(default_factory=Running)
@@ -117,7 +118,7 @@ class Engine:
     reverts: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
     revert_ids: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
-    """By their op ids."""
+    """The ids of those reverts, by their op ids."""
     reverted_merges: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     witnesses: Cache[int] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """What `notes.reverted` has found out about each reverted merge: its id, and a segment that its source saw."""
@@ -128,7 +129,7 @@ class Engine:
     declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))
     """The producers, keys and inputs that are known to be in a `Derived` record."""
     searches: Cache[object] = field(default_factory=lambda: Cache(_SEARCH_BYTES))
-    """For stale values and reviews, between their pages."""
+    """What searches for stale values, and reviews of merges, keep between their pages."""
     pinned: Cache[bool] = field(default_factory=lambda: Cache(_PINS_REMEMBERED))
     """Commits that a pin is known to name, and which are therefore never collected."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
@@ -198,7 +199,11 @@ class Engine:
     async def read_with_epoch(
         self, keys: Sequence[str], settled: Sequence[str]
     ) -> tuple[Epoch, Fence, list[Entry | None], list[bytes | None]]:
-        """A lone settled key, as an op id is, is looked for in the archive meanwhile, as far as the last read said."""
+        """`read`, which also gives the epoch.
+
+        To save a trip, a lone settled key, such as an op id, is looked for in the archive meanwhile, as far as the last
+        read said that the archive went.
+        """
         guessed = self.lookups.evicted if len(settled) == 1 else 0
         early = [self.lookups.start(self.read_archive, settled[0], guessed)] if guessed else []
         try:

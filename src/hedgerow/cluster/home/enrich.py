@@ -38,7 +38,7 @@ _CLAIM_PAUSE_SECONDS, _CLAIM_TRIES = 0.1, 20
 class _Handover(msgspec.Struct, forbid_unknown_fields=True):
     job: Job
     revision: int
-    """Of the key that names the giver as the owner."""
+    """The revision of the key that names the giver as the owner."""
     state_version: int
     state: bytes
 
@@ -112,7 +112,8 @@ class RunHome:
         await asyncio.gather(*giving, return_exceptions=True)
 
     async def _receive(self, given: _Handover) -> None:
-        """The giver does not wait for the claim, since the journal's leader may be stopping with it."""
+        """Take a run that its owner hands over. The giver does not wait for the key to be claimed, since the journal's
+        leader may be stopping with it."""
         self._refuse_if_stopping()
         if given.state_version != STATE_VERSION or not (run := restore(given.state)):
             raise Unavailable(f"{self._me.name} cannot read the state of that run")

@@ -20,13 +20,14 @@ _HEARD_BYTES = 256 << 20
 _PASSED_BYTES = 32 << 20
 _KNOWN_ENTRIES = 16 * BLOCK
 _ROUND_ENTRIES = 8 * BLOCK
-"""A round waits for its slowest read, so one who is far behind takes this many at once."""
+"""A holder that is far behind takes so many entries at once, since a round waits for its slowest read."""
 _FEW_ENTRIES = BLOCK // 4
 """A read that gives fewer has probably come to the log's end."""
 _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
 _IDLE_GRACE_SECONDS = 1
-"""While no question waits. To fetch claims costs many times their bytes, when links are probably full already."""
+"""The grace while no question waits. To fetch claims costs many times their bytes, when links are probably full
+already."""
 _GRACE_SEGMENTS = 4 * BLOCK
 """Claims that this many segments have overtaken were lost, however lately their entry was read."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
@@ -45,12 +46,13 @@ class HearingFeed(Feed):
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
         self._is_outdated = False
-        """Whether one of those has been collected since. Others probably have too, and each would cost a round."""
+        """Whether one of the known entries has been collected since. Others probably have too, and each would cost a
+        round."""
         self._first = 0
         self.wanted = 0
         """The furthest segment that a question has needed."""
         self.beat_seconds = 0.0
-        """That of the front which last asked about a write."""
+        """The interval between the rounds of the front that last asked about a write."""
         self._last_round = 0.0
         self.is_live = False
         """Whether it has got to the segments that were logged while it could hear."""
@@ -72,17 +74,18 @@ class HearingFeed(Feed):
             self._known[number] = segment, self._now()
 
     def hurry(self, upto: int) -> None:
-        """A question waits for these segments."""
+        """Note that a question waits for the segments up to this one."""
         if self.wanted < self._first <= upto:
             self._news.set()
         self.wanted = max(self.wanted, upto)
 
     def heard(self, segment: Segment) -> Squeezed | None:
-        """Its claims in all of the share's slots."""
+        """A segment's claims in all of the share's slots, if they have been heard."""
         return self._counted(segment, self._heard.get(segment.object) or self._passed.get(segment.object))
 
     async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
-        """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""
+        """The next entries of the log. A busy shard pauses between rounds, so that their cost, here and at the leader,
+        stays level."""
         if self._is_closed:
             raise Unavailable("that share of the index has moved")
         least = min(_LONGEST_PAUSE_SECONDS, (taken := self._pass(first)) * _PAUSE_SECONDS_A_SEGMENT)
@@ -107,7 +110,8 @@ class HearingFeed(Feed):
         return entries[: self._count_at_hand(first, entries) or None]
 
     def _count_at_hand(self, first: int, entries: Sequence[Segment | None]) -> int:
-        """Those before the first whose claims are awaited. Otherwise each round would go through all that wait."""
+        """How many entries come before the first whose claims are awaited. A round takes only those, or each would go
+        through all that wait."""
         for number, it in enumerate(entries, first):
             if it and not self._heard.get(it.object) and count_in(it, self._slots):
                 return number - first if self._patience(number) > 0 else len(entries)
@@ -136,7 +140,7 @@ class HearingFeed(Feed):
         return erased
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> Fed:
-        """As far as they have been heard. Only overdue ones are fetched."""
+        """The claims of these segments, as far as they have been heard. Only overdue ones are fetched."""
         while segments:
             found: Fed = {}
             overdue, left = {}, 0.0
@@ -190,7 +194,7 @@ class HearingFeed(Feed):
         }
 
     def _patience(self, number: int) -> float:
-        """The seconds for which its claims are still awaited."""
+        """The seconds for which this segment's claims are still awaited."""
         if not self.is_live or self.wanted - number >= _GRACE_SEGMENTS:
             return 0
         grace = _GRACE_SECONDS if self.wanted >= number else _IDLE_GRACE_SECONDS

@@ -71,12 +71,14 @@ class Holding:
         return Progress(self.shard.position, self._copier.missing_bytes())
 
     async def answer_passed(self, asked: Passed) -> Returned:
-        """It may be behind the holder that asks, which decides how long to wait."""
+        """Answer a question that another holder has passed on. This one may be further behind, and the other decides
+        how long to wait."""
         self.feed.hurry(asked.upto)
         return await self.shard.answer_passed(asked)
 
     async def drop(self) -> None:
-        """Once `follow` has ended. A question in progress is answered from what it had, or fails."""
+        """Give up the share and delete its files, once `follow` has ended. A question in progress is answered from what
+        it had, or fails."""
         self._is_dropped = True
         self.feed.close()
         await self.shard.rebuild()
@@ -117,7 +119,8 @@ class Holding:
             self._copier.stop()
 
     async def _copy(self) -> None:
-        """Before each read of the log, which stored runs may spare it."""
+        """Look for stored runs, if the shard is far behind. This is called before each read of the log, which those may
+        spare."""
         position = self.shard.position
         self._furthest = max(self._furthest, position)
         if self.feed.is_live and self._furthest == position >= self.feed.wanted - _NEAR_SEGMENTS:
@@ -128,19 +131,21 @@ class Holding:
             self._next_copy = self._now() + _COPY_SECONDS
 
     async def _pause(self, seconds: float) -> None:
-        """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""
+        """Sleep, unless somebody asks for the position. Questions drive a shard too, so only a watcher needs it to
+        follow sooner."""
         with suppress(TimeoutError):
             async with asyncio.timeout(seconds):
                 await self._is_watched.wait()
         self._is_watched.clear()
 
     def watch(self) -> int:
-        """Its position."""
+        """The position, for a watcher. Asking makes the shard follow the log at once."""
         self._is_watched.set()
         return self.position
 
     def _distrust(self) -> None:
-        """The stored runs may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
+        """After a rebuild, catch up from the log alone. The stored runs may be wrong too, or lack a segment that is
+        back."""
         self._furthest, self._may_copy, self._must_discard = 0, False, not self._is_dropped
         self._copier.stop()
 

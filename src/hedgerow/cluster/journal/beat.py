@@ -12,22 +12,23 @@ from time import monotonic
 from typing import NamedTuple
 
 FEW = 8
-"""Calls that wait at once. Up to so many are no crowd."""
+"""Up to so many calls that wait at once are no crowd."""
 MOST_SECONDS = 0.03
 """The longest beat of up to `_FOLLOWERS`. With more, it grows by the root of their number, as far as twice this."""
 _FOLLOWERS = 9
 _SECONDS_A_CALL = 0.00008
-"""For each beyond those, times the root of the number of followers."""
+"""The interval grows by this for each waiting call beyond `FEW`, times the root of the number of followers."""
 _SHARE_OF_AGE = 0.2
 """A beat may be this share of the mean age of the requests that commit, which adds a like share to a cycle's time."""
 _COSTLY_FOLLOWERS = 6
-"""With fewer, there is less to save, and the share is less in proportion."""
+"""With fewer followers a batch is cheaper, and `_SHARE_OF_AGE` shrinks in proportion."""
 _BUSY_CALLS, _BUSY_SECONDS = 20, 0.1
-"""That is only while transactions come at this rate."""
+"""The age of requests counts only while so many transactions come in so many seconds."""
 OLDEST_SECONDS = 1.0
 """No request counts as older, or a few long uploads would slow all others."""
 HURRY = -1.0
-"""In place of an age, from a queue in which many rivals wait for their turns. The beat then stops for a while."""
+"""Sent in place of an age by a queue in which many operations wait for reservations. The leader then stops resting for
+a while."""
 _HURRY_SECONDS = 0.5
 _LEAST_SECONDS = 0.002
 """A timer is too coarse for a shorter rest."""
@@ -44,7 +45,7 @@ _LASTING_BEATS = 8
 
 class Pace(NamedTuple):
     seconds: float = 0
-    """From one batch to the next. It is zero while there is no crowd."""
+    """The time from one batch to the next. It is zero while there is no crowd."""
     next_seconds: float = 0
     """From now to the next batch."""
     spare_seconds: float = 0
@@ -52,7 +53,7 @@ class Pace(NamedTuple):
 
 
 class Beat:
-    """The leader's side."""
+    """Decides how long the leader rests between batches."""
 
     def __init__(self) -> None:
         self._crowd = self._seconds = self._next = self._hurries_until = 0.0
@@ -69,7 +70,8 @@ class Beat:
         self._heard_at = now
 
     def rest_seconds(self, waiting: int, followers: int) -> float:
-        """Call it as a batch or a round of reads leaves, with the number of calls that wait for answers."""
+        """How long to rest. Call it as a batch or a round of reads leaves, with the number of calls that wait for
+        answers."""
         each = _SECONDS_A_CALL * sqrt(max(followers, 1))
         most = MOST_SECONDS * min(sqrt(max(followers / _FOLLOWERS, 1)), 2)
         self._crowd += _NEWS_WEIGHT * (min(waiting, FEW + 2 * most / each) - self._crowd)

@@ -20,7 +20,7 @@ State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
 NOT_LEADING = b""
 """The answer to a call that is for the leader, from a member that has done nothing about it."""
 HOLD_SECONDS = 2 * ELECTION_SECONDS
-"""How long a member keeps the question whether it leads, in case it soon does."""
+"""How long a member holds the question whether it leads before it says no, in case it is about to be elected."""
 
 
 class Status(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -45,17 +45,17 @@ class Status(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     away: list[str] = []
     """The voters whose seats it knows to be marked so, once that is committed."""
     voters: tuple[str, ...] = ()
-    """The latest in its journal."""
+    """The latest voters that its journal records."""
 
 
 class Voting(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What the leader knows of the members, by id."""
 
     voters: frozenset[str]
-    """Those in force."""
+    """The voters that are in force."""
     wanted: frozenset[str]
     ready: frozenset[str]
-    """Those of either kind that answer, and keep up."""
+    """The members, voters or wanted, that answer and keep up."""
 
     @property
     def waiting_for(self) -> str | None:
@@ -77,10 +77,14 @@ class Lead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     has_parted: bool
     """Whether it lacks what the caller's last leader had committed."""
     machines: frozenset[str] = frozenset()
-    """Those in its map, if it has one."""
+    """The machines in that journal's map, if it has one."""
 
     def is_stale_beside(self, map: Map) -> bool:
-        """A stale store that grows can pass the map's term. But it lacks the voters that the true one has added."""
+        """Whether this journal is from before the voters of the caller's map.
+
+        The term alone cannot tell, since a stale store that grows can pass the map's. But it then lacks the voters that
+        the true store has added.
+        """
         if self.voters_term < map.voters_term:
             return True
         is_salvaged = self.voters_term // SALVAGE_LEAP > map.voters_term // SALVAGE_LEAP
@@ -97,7 +101,7 @@ class LeaderMethod(Method[Request, Answer]):
 
 GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
 SCAN = LeaderMethod[tuple[str, str, int, float], list[dict[str, Entry]]]("scan")
-"""The pages are of one instant. They and their keys are in order."""
+"""The entries of a range of keys, all as of one instant, in pages. The pages and their keys are in order."""
 Decided: TypeAlias = tuple[list[int | None], Pace]
 """A verdict for each item of a list."""
 COMMIT = LeaderMethod[tuple[float, list[msgspec.Raw]], Decided]("commit")
@@ -106,7 +110,7 @@ LEADS = LeaderMethod[Lead | None, Lead]("leads")
 VOTING = LeaderMethod[None, Voting]("voting")
 
 LETTER = "letter"
-"""From one member to another. It has no answer."""
+"""A message of the consensus, from one member to another. It has no answer."""
 HEARS = "hears"
 """The answer is the id of the leader that a member has just heard, or empty."""
 LEADER = Method[None, Node | None]("journal", "leader")

@@ -41,7 +41,7 @@ class SegmentService:
         self._runner = runner
         self._member = runner.member
         self._gathered: dict[tuple[bytes, Fence], list[_Append]] = {}
-        """By the store's record and the fence that guard them."""
+        """The appends that wait for the next batch, by the store's record and the fence that guard them."""
         self._calls: list[tuple[Callable[[object], None], list[int | None]]] = []
 
     def prompts(self) -> Mapping[str, Prompt]:
@@ -84,7 +84,8 @@ class SegmentService:
                 numbers[at] = number
 
     def _entries(self, body: bytes, reply: Reply) -> None:
-        """What a voter has seen committed is true of some moment, and entries never change but to be collected."""
+        """Answer with entries of the log. A follower may, since what it has seen committed was true at some moment, and
+        an entry never changes except to be collected."""
         first, leader = ENTRIES.request_in(body)
         replica = self._member.replica
         if not (self._member.is_serving or replica.leader == leader):  # It may be of another history.

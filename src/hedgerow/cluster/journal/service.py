@@ -26,7 +26,8 @@ from hedgerow.util.tasks import spawn
 _LOST = "the leader of the refs has lost its majority"
 
 _PAGES_A_TURN = 16
-"""Under a millisecond's work, and a few if their values are large."""
+"""A scan encodes so many pages in one turn of the loop. That is under a millisecond's work, or a few if the values are
+large."""
 _ARRAY_32 = b"\xdd"
 """How an array starts in MessagePack, before its length."""
 
@@ -115,7 +116,7 @@ class Service:
         self._runner.wake()
 
     async def _leads(self, body: bytes) -> bytes:
-        """A read confirms it, since a deposed leader may not know yet."""
+        """Answer whether this member leads. A read must confirm that, since a deposed leader may not know yet."""
         with suppress(TimeoutError):
             async with asyncio.timeout(HOLD_SECONDS):
                 await self._runner.serving.wait()
@@ -132,7 +133,8 @@ class Service:
 
 
 async def _answer_in_pages(reply: Reply, view: object) -> None:
-    """Other calls are served meanwhile, and the pages are never joined."""
+    """Answer a long scan a few pages at a time, so that other calls are served meanwhile. The pages are never
+    joined."""
     if not isinstance(view, View):
         return answer(reply, view)
     pages: list[Bytes] = []

@@ -18,7 +18,8 @@ from hedgerow.errors import InvalidInput
 REPLACED = "+replaced"
 """Ends the name of a machine whose successor has its old one."""
 _MOST_COST = 2.15
-"""Times an object's size. A new k moves everything, so the old is kept up to this. Padding must fit under 2.2."""
+"""A change of machines keeps the old k while the fragments take at most so many times an object's size, since a new k
+moves everything. With padding, that stays under 2.2."""
 
 
 class WeakerPromise(InvalidInput):
@@ -26,7 +27,7 @@ class WeakerPromise(InvalidInput):
 
 
 def coded_from_the_start(first: Map) -> Map:
-    """For a cluster that has no objects yet, and so nothing to move."""
+    """The first map, with the code that suits its machines. The cluster has no objects yet, and so nothing to move."""
     if is_in_shape(first) or len(first.layouts) > 1:
         return first
     moving = reshaped(first)
@@ -63,7 +64,8 @@ def invited(map: Map, new: Sequence[Machine]) -> Map:
 
 
 def succeeded(map: Map, id: str, new: Machine) -> Map:
-    """`invited`, for one that is to replace another. It has that one's name at once, and may have its address."""
+    """`invited`, for a machine that is to replace another. It takes that one's name at once, and may have its
+    address."""
     if (old := _machine(map, id)).state == "joining" and old.succeeds:
         map = _uninvited(map, old)
         old = _machine(map, old.succeeds)
@@ -137,7 +139,7 @@ def _parted(map: Map, machines: tuple[Machine, ...]) -> tuple[Machine, ...]:
 
 
 def _code(map: Map, machines: tuple[Machine, ...]) -> tuple[int, int]:
-    """The f and the k that suit them."""
+    """The f and the k that suit these machines."""
     count = len({it.zone for it in machines if it.storage and it.state in ("active", "dead")})
     f, k = max(count - 1, 0) // 2, map.layout.k
     is_kept = f > 1 and k + f < count and (k + f) / k <= _MOST_COST
@@ -164,13 +166,13 @@ def given_up(map: Map, ids: Collection[str]) -> Map:
 
 
 def moved(map: Map, id: str, host: str, port: int) -> Map:
-    """The same machine, with its disk, at this address."""
+    """Note that a machine, with its disk, is now at this address."""
     there = _with_machine(map, replace(_machine(map, id), host=host, port=port))
     return map if there == map else _next(there)
 
 
 def finalized(map: Map) -> Map:
-    """At this release's version, which bars the release before."""
+    """Raise the cluster's version to this release's, which bars the release before."""
     return map if map.has(VERSIONS[-1]) else _next(map, finalized=VERSIONS[-1])
 
 
@@ -189,20 +191,22 @@ def excused(map: Map, ids: Collection[str]) -> Map:
 
 
 def returned(map: Map, id: str) -> Map:
-    """For a machine that was away. It takes a move, unless it has kept its share and nobody has passed it over."""
+    """Take back a machine that was away. That begins a move, unless it has kept its share and nobody has passed it
+    over."""
     if (old := _machine(map, id)).state == "dead" or old.may_have_last_copies:
         return marked(map, id, is_dead=False)
     return _noting(map, [id], is_excused=False)
 
 
 def passed_over(map: Map, ids: Collection[str]) -> Map:
-    """For a keeper, before it goes on without these machines. It may do so only for those that are away, or leave."""
+    """Note that these machines may have last copies, before a keeper goes on without them. It may do so only for those
+    that are away, or retiring."""
     absent = {it.id for it in map.machines if it.id in ids and (it.is_away or it.state == "retiring")}
     return _noting(map, absent, may_have_last_copies=True)
 
 
 def with_voters(map: Map, voters: Collection[str], term: int = 0) -> Map:
-    """For the journal's leader, once they are in force."""
+    """Note the journal's voters. Its leader does this once they are in force."""
     return _next(map, voters=tuple(sorted(voters)), voters_term=term)
 
 
@@ -216,14 +220,15 @@ def renewed(map: Map) -> Map:
 
 
 def advanced(map: Map, watermark: int) -> Map:
-    """For the mover, once no put for an older layout can land. It drops old fragments only after this is stored."""
+    """Raise the watermark, once no put for an older layout can land below it. The mover drops old fragments only after
+    this is stored."""
     if len(map.layouts) == 1 or watermark <= map.watermark:
         raise InvalidInput("the watermark only rises, and only during a move")
     return _next(map, watermark=watermark)
 
 
 def finished(map: Map) -> Map:
-    """For the mover, once it has `advanced` past every epoch that had a put for an older layout."""
+    """End a move, once the mover has `advanced` past every epoch that had a put for an older layout."""
     leaving = {it.id for it in map.machines if it.state == "retiring"}
     if needed := {id for id in leaving if id in map.voters or map.index_shares(id)}:
         raise InvalidInput(f"{_machine(map, min(needed)).name} still votes, or holds the index")

@@ -17,7 +17,7 @@ class Room(NamedTuple):
     reserved_bytes: int = 0
     """With less than this free, the node counts as full."""
     disk: str = ""
-    """It is the same for nodes that share a file system."""
+    """A name for its disk, which is the same for nodes that share a file system."""
 
     @property
     def spare_bytes(self) -> int:
@@ -91,7 +91,7 @@ def _piled_shares(layouts: Sequence[Layout]) -> dict[str, float]:
 
 
 def _fragments(layout: Layout) -> set[tuple[str, int, int, int]]:
-    """The machine, k, slot and number of each that audio has."""
+    """The machine, k, slot and number of each fragment that a large object can have in this layout."""
     k = layout.fitting_k
     return {
         (id, k, slot, at * (k > 1)) for slot in range(SLOTS) for at, id in enumerate(layout.owners(slot, k))

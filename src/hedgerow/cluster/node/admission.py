@@ -21,7 +21,8 @@ _EXCHANGE_SECONDS, _POLL_SECONDS = 60, 0.5
 
 
 def own_entry(cluster: Cluster, name: str) -> Node:
-    """The file may have been copied before this machine was added, or put in another's place."""
+    """This node, by the cluster file and its folder's mark. The file may have been copied before this machine was
+    added, or put in another's place."""
     me = _unlisted(cluster, name) or cluster.node(name)
     marked, saved = marked_id(me), saved_map(me)
     if marked and marked.startswith(f"{name}+") and (not me.serial or (saved and saved.machine(me.id))):
@@ -48,9 +49,10 @@ def placed(cluster: Cluster, me: Node, map: Map, is_no_copy: bool = False) -> No
 
 
 async def exchanged(cluster: Cluster, me: Node, map: Map, supervisors: Supervisors) -> Node:
-    """Founders with no name may take each other's addresses, but so it looks if one has a copy of another's folder.
+    """The machine that this node is, if founders with no names have taken each other's addresses.
 
-    Only the node at the old address can tell: it then has another folder too.
+    It would look the same if this node had a copy of another's folder. Only the node at the old address can tell: after
+    an exchange, it has another folder too.
     """
     if not _may_have_moved(me) or (moved := placed(cluster, me, map, is_no_copy=True)) == me:
         return me
@@ -110,7 +112,7 @@ def is_unproven(me: Node) -> bool:
 
 
 def _moved_here(me: Node, map: Map) -> Iterator[Machine]:
-    """An entry with no name of its own stands for whichever machine has its address."""
+    """The machines at this node's address. An entry with no name of its own stands for whichever machine has that."""
     return (it for it in map.machines if it.stays and (it.host, it.port) == (me.name, me.ports["front"]))
 
 
@@ -119,7 +121,11 @@ def _has_data(me: Node) -> bool:
 
 
 async def compare_buckets(cluster: Cluster, others: Sequence[Node], supervisors: Supervisors) -> None:
-    """A copy of the bucket has its marks, and would pass for it. A busy node may miss the first call."""
+    """Raise if another node keeps the objects in another bucket. A copy of the bucket has its marks, and so would pass
+    every other check.
+
+    Silent nodes are asked again, since a busy one may miss the first call.
+    """
     if not (ours := cluster.bucket()):
         return
     for _ in range(_ATTEMPTS):

@@ -191,7 +191,7 @@ class Workers:
         raise OSError(f"this node needs {self.waiting_for}")
 
     async def _send(self, order: Order, line: socket.socket) -> None:
-        """Orders queue while the template imports."""
+        """Send an order to the template, and start that if need be. Orders queue while it imports."""
         async with self._starting:
             if not self._template or self._template[0].poll() is not None:
                 await self.close()

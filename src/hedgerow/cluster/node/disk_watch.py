@@ -54,7 +54,7 @@ class DiskWatch(AbstractContextManager["DiskWatch"]):
         self._me = live.me
         self._tls = tls
         self._files: dict[int, IO[bytes]] = {}
-        """One with no name on each device of the data folder, whose parts may be mounted apart."""
+        """A nameless file on each device of the data folder, whose parts may be mounted apart."""
         self._waits = deque([0.0], _PROBES_REMEMBERED)
         """The seconds of each probe. They are counted in ticks, so a pause of the whole machine adds none."""
         self._paused: set[psutil.Process] = set()
@@ -96,7 +96,8 @@ class DiskWatch(AbstractContextManager["DiskWatch"]):
             probe.join(_TICK_SECONDS)
 
     def _probe(self) -> None:
-        """An error is an answer too. Whoever needs the disk meets it, and says so."""
+        """Write, sync and read a few bytes on each device. An error counts as an answer: whoever needs the disk meets
+        it, and says so."""
         root, folders = Path(self._me.data), {}
         with suppress(OSError):
             folders = {path.stat().st_dev: path for path in (*root.iterdir(), root) if path.is_dir()}
@@ -185,7 +186,8 @@ class Anchor:
             await asyncio.sleep(_POLL_SECONDS)
 
     def judge(self, is_spare: bool | None) -> None:
-        """After a deletion, the node's processes wait for this. `is_spare` is what `others_keep_all` says."""
+        """Decide whether the node's processes may go on in a folder that was deleted. They wait for this. `is_spare` is
+        what `others_keep_all` says."""
         with suppress(OSError):
             if (found := self._link.read()) == self._place:
                 self._take_bait()
@@ -202,7 +204,8 @@ class Anchor:
         return self._folder.read() != self._place and not (self._sees_copies and self._secrets.exists())
 
     def _take_bait(self) -> bool:
-        """The watch comes second, since some kernels tell even of this opening."""
+        """Point the link at the bait, and watch that for openings. The watch comes second, since some kernels tell even
+        of this opening."""
         with suppress(OSError):
             self._link.point_at(self._bait)
             return self._openings.watch(self._bait)
@@ -210,7 +213,7 @@ class Anchor:
 
 
 class _Link:
-    """It keeps its name, whatever it leads to."""
+    """A link in `/proc` that keeps its name, whatever it is pointed at."""
 
     def __init__(self, target: Path) -> None:
         self._descriptor = os.open(target, os.O_PATH)
@@ -221,7 +224,7 @@ class _Link:
         return os.readlink(self.path)
 
     def has_other_names(self) -> bool:
-        """For a file that was deleted. A copy by hard links opens none."""
+        """Whether a deleted file still has other names. A copy by hard links leaves those, and opens no file."""
         return stat.S_ISREG((it := os.fstat(self._descriptor)).st_mode) and it.st_nlink > 0
 
     def point_at(self, target: str | Path) -> None:

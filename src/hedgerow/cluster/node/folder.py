@@ -33,7 +33,7 @@ _WITH_ID = re.compile(r"joined\.[^.]+\.(.+)-of-0\.needs-[0-9.]+-or-later")
 
 
 def marked_id(node: Node) -> str | None:
-    """That of the machine whose folder the node has."""
+    """The id of the machine that the node's folder is marked for, if any."""
     return next((_WITH_ID.sub(r"\1", it.name) for it in own_files.files(Path(node.data), _WITH_ID)), None)
 
 
@@ -103,7 +103,8 @@ class FolderLock(AbstractContextManager["FolderLock"]):
         self._take()
 
     async def keep(self) -> NoReturn:
-        """The folder may be emptied under the node. This raises if another node then takes it first."""
+        """Take the lock again whenever its file is deleted, as when the folder is emptied. This raises if another node
+        takes it first."""
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             await asyncio.to_thread(self._take)
@@ -141,7 +142,7 @@ _OWN = re.compile(
 
 
 def set_aside(folder: Path) -> str | None:
-    """Returns what the operator should be told."""
+    """Clear a data folder by moving its contents aside. Returns what the operator should be told, if anything."""
     name = f"{folder.name}.replaced-{time.strftime('%Y%m%d-%H%M%S')}"
     if not folder.is_symlink():
         try:
@@ -161,7 +162,7 @@ def set_aside(folder: Path) -> str | None:
 
 
 def _move_contents(folder: Path, aside: Path) -> str | None:
-    """The marks go last, so that the new node refuses a folder that is half cleared."""
+    """Move a node's own files aside. The marks go last, so that the new node refuses a folder that is half cleared."""
     if not (own := [it for it in folder.iterdir() if _OWN.fullmatch(it.name)]):
         return None
     aside.mkdir(mode=0o700, exist_ok=True)
@@ -220,7 +221,8 @@ class Permit:
         return None
 
     def use_up(self) -> None:
-        """Each of the two changes is enough by itself. Secrets that take neither have no permit that counts."""
+        """Record the founding, and delete the permit. Either is enough by itself, and secrets that take neither have no
+        permit that counts."""
         try:
             if not self.was_used():
                 write_private(self._record, b"These secrets have founded a cluster, and found no other.\n")

@@ -81,7 +81,8 @@ class Founding:
         self.waiting_for, self._is_done = None, True
 
     def _stop_if_refused(self) -> None:
-        """A permit that cannot be honoured is a fault of the set-up, which a service manager should show."""
+        """Stop the node if its permit cannot be honoured. That is a fault of the set-up, which a service manager should
+        show."""
         if self._refused_at is None or monotonic() - self._refused_at < _REFUSAL_S:
             return
         self._refused_at = None

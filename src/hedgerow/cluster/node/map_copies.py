@@ -44,7 +44,7 @@ def connect(cluster: Cluster, me: Node) -> tuple[Peers, JournalRefs]:
 
 
 def _starting_map(cluster: Cluster, me: Node) -> Map:
-    """With no copy it has version 0, which gives way to any that was stored."""
+    """The node's copy of the map. With no copy, this is a map of version 0, which gives way to any that was stored."""
     if copy := (_VARIABLE in os.environ and _read(Path(os.environ[_VARIABLE]))) or saved_map(me):
         return copy
     return Map(0, (), False, (), (), ()) if cluster.founded else replace(first_map(cluster), version=0)

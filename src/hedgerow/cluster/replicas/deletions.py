@@ -20,7 +20,7 @@ from hedgerow.storage.syncing import sync_folder
 
 KEPT_SECONDS = 30 * 86400
 SPARE_BYTES = 1 << 20
-"""It holds several calls' worth of names, and each call frees room for the next."""
+"""The spare file holds several calls' worth of names, and each deletion frees room for the next."""
 
 
 class Deletions:
@@ -29,7 +29,8 @@ class Deletions:
         self._spare = spare
 
     def of(self, epoch: int) -> set[str]:
-        """The spare file is read first, since names move from it to the epoch's."""
+        """The names of this epoch that were deleted. The spare file is read first, since names move from it to the
+        epoch's."""
         found = set[str]()
         with suppress(FileNotFoundError), self._spare.open("rb", buffering=0) as file:
             found = {name for name in _names(_used(file)) if epoch_of(name) == epoch}

@@ -39,7 +39,8 @@ async def stage(
     derivation: Derivation | None = None,
     known_rivals: I64 | None = None,
 ) -> Staged:
-    """`last` is that of the version on which the operation plans."""
+    """Store a segment, append it to the log and find its rivals. `last` is the last segment of the version on which the
+    operation plans."""
     engine = attempt.engine
     size_bytes = sum([column.get_total_buffer_size() for column in columns.values()])
     args = fence.epoch, attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal

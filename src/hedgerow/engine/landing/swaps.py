@@ -73,7 +73,7 @@ class Swaps:
         """For each branch, the seconds from the stamping of its last batch until that was ready to swap."""
 
     async def land(self, proposals: list[Proposal], flight: Flight, ahead: Flight | None) -> Batch | None:
-        """The batch of those that landed."""
+        """Land these proposals, and return the batch of those that did."""
         try:
             if ahead:
                 if batch := await self._land_behind(proposals, flight, ahead):
@@ -99,7 +99,8 @@ class Swaps:
         return not (own := self._heads.get(name)) or own[1] < revision
 
     async def _land_behind(self, proposals: list[Proposal], flight: Flight, ahead: Flight) -> Batch | None:
-        """If it fails, it returns once the one ahead has ended. What is stale on that one's head may not be."""
+        """Land on the head that the batch ahead will make. If that fails, this returns only once that batch has ended,
+        since a proposal that is stale on its head may be right without it."""
         if ref := ahead.moved:
             batch = await build(self._commits, ref, _NO_REVISION, proposals, flight.came)
             if batch and await self._swap(batch, encode(ref), flight, ahead):
@@ -108,7 +109,8 @@ class Swaps:
         return None
 
     async def _land_again(self, proposals: list[Proposal], flight: Flight) -> Batch | None:
-        """Something that a guard names has changed. Only the proposals that it concerns leave the batch."""
+        """Read the refs and try again, after a guard has failed. Only the proposals that the change concerns leave the
+        batch."""
         name, outlasted, sealed, losses = proposals[0].name, None, None, _Losses()
         while proposals:
             began = time.monotonic()
@@ -156,7 +158,7 @@ class Swaps:
         return None
 
     def _notice_to_readers(self, proposal: Proposal) -> Notice:
-        """Their seals have failed two swaps. They wait for the next."""
+        """A notice that makes readers wait for the next swap, after their seals have failed two."""
         return Notice(
             proposal.op_id, proposal.lease, 2 * max(MOST_LATE_SECONDS, self._took.get(proposal.name) or 0)
         )
@@ -174,7 +176,8 @@ class Swaps:
         return True
 
     def _was_held_up(self, name: str, batch: Batch) -> bool:
-        """If so, it is stamped anew. Each further try may take twice as long, so a slow store still gets on."""
+        """Whether a batch took so long that it must be stamped anew. Each further try may take twice as long, so a slow
+        store still gets on."""
         usual, took = self._took.get(name) or 0, time.monotonic() - batch.stamped_at
         self._took.put(name, took, 1)
         return took > max(MOST_LATE_SECONDS, 2 * usual)
@@ -189,7 +192,11 @@ class Swaps:
         posted: Entry | None = None,
         is_over: bool = False,
     ) -> bool:
-        """`first` is given with a batch's first try. A notice that is `posted` goes with its operation, or if over."""
+        """Publish a batch if the branch still meets `guard`.
+
+        `first` is given with a batch's first try. A notice that is `posted` is deleted if its operation is in the
+        batch, or if it `is_over`.
+        """
         name, landed = batch.proposals[0].name, None
         try:
             if first:

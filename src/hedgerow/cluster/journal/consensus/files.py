@@ -47,13 +47,13 @@ from hedgerow.storage.syncing import sync_folder
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
 _FILES = re.compile(rf"({_CHECKPOINT}|{_BATCHES})[0-9]{{8}}(\.new)?")
 _UNTOLD = "untold"
-"""Among files that were set aside, until the cluster has noted that they are stale."""
+"""An empty file that lies among files that were set aside, until the cluster has noted that they are stale."""
 _PAGE_ROWS = 1000
 _REPLACE_ATTEMPTS = 5
 RESERVE_BYTES = 4 << 20
 _TOP_UP_BYTES = RESERVE_BYTES // 8
 _SYNCED = os.O_WRONLY | os.O_DSYNC
-"""A separate sync would have the thread wait once more for the interpreter's lock."""
+"""Each write syncs by itself. With a separate call, the thread would wait once more for the interpreter's lock."""
 
 
 class _Head(msgspec.Struct, frozen=True, array_like=True):
@@ -93,7 +93,7 @@ class Image(NamedTuple):
 
     @classmethod
     def of(cls, rows: Rows, voters: Voters = (), ancestry: Ancestry = NO_ANCESTRY) -> "Image":
-        """In pieces, each of which is quick to encode and to decode."""
+        """The image of these rows, in pieces that are each quick to encode and to decode."""
         encoded = (it for page in pages(rows) for it in KeyMap(page).view().encoded())
         return cls(store_id(rows), len(rows), encoded, voters, ancestry)
 
@@ -130,7 +130,7 @@ def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int
 
 
 class Files:
-    """Use it from one thread, except for `finish_checkpoint`."""
+    """A member's files. Use them from one thread, except for `finish_checkpoint`."""
 
     def __init__(self, folder: Path) -> None:
         self.damage: str | None = None
@@ -209,11 +209,12 @@ class Files:
         return self._replace_all(standing, position, Image.of(rows, voters, ancestry), batches)
 
     def note_loss(self) -> None:
-        """For `untold`."""
+        """Note that the journal has lost committed batches, for `untold` to find."""
         _publish(self._folder / _UNTOLD, [])
 
     def _set_aside(self, fate: Fate) -> None:
-        """A copy is on disk before the journal is replaced, so that no crash can lose both."""
+        """Copy the journal's files aside. The copy is on disk before the journal is replaced, so that no crash can lose
+        both."""
         aside = self._folder / _ASIDE / f"parted-{self._generation}"
         aside.mkdir(parents=True, exist_ok=True)
         with self._finishing:
@@ -297,12 +298,13 @@ class Files:
         return is_ours and bool(checkpoints) and set(range(checkpoints[-1], self._generation)) <= set(batches)
 
     def require_no_new_ones(self) -> None:
-        """Until the first write. A disk may be mounted late, and what it holds must then be loaded."""
+        """Raise if a journal has appeared since `load`. Call this until the first write: a disk may be mounted late,
+        and what it holds must then be loaded."""
         if any(size > self._loaded.get(file, 0) for file, size in self._sizes().items()):
             raise Unavailable(f"a journal has appeared in {self._folder}")
 
     def _sizes(self) -> dict[tuple[str, int], int]:
-        """By name and inode."""
+        """The size of each of the journal's files, by name and inode."""
         with suppress(OSError):
             found = {it.name: it.stat() for it in own_files.files(self._folder, _FILES)}
             return {(name, it.st_ino): it.st_size for name, it in found.items()}
@@ -339,7 +341,8 @@ class Files:
         return Chain(head.position, head.voters, head.ancestry), rows
 
     def _load_batches(self, generation: int, chain: Chain) -> bytes:
-        """Returns its last record. Each earlier one was synced before the next was written."""
+        """Add a file's batches to the chain, and return its last record. Only that can be torn, since each earlier one
+        was synced before the next was written."""
         path = self._path(_BATCHES, generation)
         data = path.read_bytes()
         payloads, self._offset, is_damaged = unframe(data)

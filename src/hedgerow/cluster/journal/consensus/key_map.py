@@ -61,7 +61,7 @@ class KeyMap:
     def view(
         self, start: str = "", end: str | None = None, limit: float = inf, most_bytes: float = inf
     ) -> "View":
-        """Of a range, as far as `limit` rows, or the row at which it has `most_bytes`."""
+        """A view of a range of keys, as far as `limit` rows, or the row at which it has `most_bytes`."""
         at = bisect(self._bounds, start.encode())
         last = len(self._bounds) if end is None else bisect(self._bounds, end.encode())
         pages, count = deque([self._pages[at]]), 0

@@ -49,7 +49,8 @@ from hedgerow.util.tasks import Cache
 CACHED_BYTES = 64 << 20
 _ARRAY_BYTES = 300
 RELISTED_ENTRIES = 10_000
-"""To list a larger epoch for each batch that is fetched would take longer than to fetch them."""
+"""An epoch with fewer entries is listed again before each batch is fetched. For a larger one, that would take longer
+than the fetching."""
 WEIGHED_AT_ONCE = 5_000
 PATROLLED_AT_ONCE = 1024
 RECOUNTED_AT_ONCE = 256
@@ -102,7 +103,8 @@ class Catalog:
         self._file.close()
 
     def scan(self, map: Map, followed: Mapping[str, Cursor]) -> None:
-        """Also turn to this map, and save how far the other nodes' feeds have been followed under it."""
+        """List what has changed on the disk, turn to this map, and save how far the other nodes' feeds have been
+        followed under it."""
         if self._disk.objects.path.stat().st_ino != self._inode:
             raise CopiesLost(f"{self._disk.objects.path} was replaced")
         self._disk.set_fence(map.layout.since)
@@ -148,7 +150,7 @@ class Catalog:
         return sum(size_bytes for _, size_bytes in self._intake) / INTAKE_SECONDS
 
     def epoch_before(self, epoch: int) -> int:
-        """0 if there is none."""
+        """The last epoch before this one, or 0 if there is none."""
         return next((it.number for it in self._file.epochs(f"number < {epoch}", 1)), 0)
 
     def misplacing(self) -> list[int]:
@@ -162,12 +164,12 @@ class Catalog:
         return self._file.objects_after(epoch) + int(np.sum(self.entries(epoch) >= np.bytes_(start)))
 
     def offer_again(self, key: str) -> None:
-        """A follower may have passed over it while it was lost."""
+        """Put a restored key at the end of the feed, since a follower may have passed over it while it was lost."""
         self._forget(epoch_of(key), pack([key]))
         self._list(epoch_of(key))
 
     def lacking(self, offered: Entries) -> Entries:
-        """Those that are neither here nor deleted, in order."""
+        """The offered entries that are neither here nor deleted, in order."""
         lacking = []
         for epoch, group in by_epoch(offered):
             if len(unknown := without(group, self.entries(epoch))):
@@ -175,9 +177,8 @@ class Catalog:
                     self._list(epoch)
                     unknown = without(unknown, self.entries(epoch))
                 elif held := self._disk.objects.holding(unpack(unknown)):
-                    self._file.watch(
-                        [epoch]
-                    )  # The next scan lists them, before it saves a place beyond them.
+                    # The next scan lists them, before it saves a place beyond them.
+                    self._file.watch([epoch])
                     unknown = without(unknown, np.sort(pack(held)))
                 if len(unknown) and (deleted := self._disk.deleted(epoch)):
                     is_deleted = np.array([name_of(key) in deleted for key in unpack(unknown)])
@@ -214,13 +215,17 @@ class Catalog:
         return file
 
     def _was_whole_before_receipts(self) -> bool:
-        """Releases up to 0.4.0 left none."""
+        """Whether a release up to 0.4.0, which left no receipts, had this disk whole."""
         listed = {int(it.name, 16) for it in own_files.files(self._disk.notes / "catalog", EPOCH)}
         was_whole = (self._disk.notes / "whole").exists()
         return was_whole and bool(listed) and listed.issubset(self._disk.objects.list_epochs())
 
     def _take_notes(self, epochs: list[int]) -> None:
-        """In this order, the saved catalog's receipt is with the objects at every moment."""
+        """Leave a new receipt with the objects, save the catalog, and only then clear these epochs' notes and the old
+        receipt.
+
+        In this order, the saved catalog's receipt is with the objects at every moment.
+        """
         self.summary.takings += 1
         self._changes.leave(receipt := _receipt(self.summary))
         self._file.save(durably=True)
@@ -228,7 +233,8 @@ class Catalog:
         self._has_seen_deletions = False
 
     def _save(self, *, durably: bool = False) -> None:
-        """Nothing else in the catalog shows that objects from before a deletion are not its own."""
+        """Save the catalog, with a new receipt if it has seen deletions. Nothing else would show that objects from
+        before those are not its own."""
         if self._has_seen_deletions:
             self._take_notes([])
         else:
@@ -254,7 +260,7 @@ class Catalog:
         self._file.watch(self._disk.objects.list_epochs(), if_new=True)
 
     def _visit(self, epoch: Epoch) -> bool:
-        """Returns whether it may have changed."""
+        """List an epoch again if it may have changed, and return whether so."""
         stamp = self._stamp(epoch.number)
         if has_changed := stamp is None or stamp != epoch.stamp:
             self._list(epoch.number)
@@ -278,14 +284,13 @@ class Catalog:
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
         if len(lengths := lengths_of(new)):
-            if epoch + 1 >= self.epoch_before(
-                NO_EPOCH
-            ):  # Older ones come from repair, which must not slow itself.
+            # Entries of older epochs come from repair, which must not slow itself.
+            if epoch + 1 >= self.epoch_before(NO_EPOCH):
                 self._intake.append((time.monotonic(), int(lengths.sum())))
             self._drop_behind.note(epoch, int(lengths[lengths <= LARGEST_BYTES].sum()))
 
     def _drop(self, keys: list[str]) -> None:
-        """Their going is neither a loss nor a deletion."""
+        """Remove copies that a mover has ordered dropped. Their going is neither a loss nor a deletion."""
         if keys:
             for epoch, entries in by_epoch(pack(keys)):
                 self._forget(epoch, entries)
@@ -304,7 +309,7 @@ class Catalog:
         self.summary.uncounted_before = epochs[-1].number if epochs else 0
 
     def _weigh(self) -> None:
-        """In a new catalog, the total takes some scans to add up."""
+        """Add up the bytes of some epochs that have changed. In a new catalog, the total takes several scans."""
         room = WEIGHED_AT_ONCE
         while room > 0 and (due := self._file.epochs("NOT is_weighed", 1)):
             room -= self._weigh_epoch(due[0].number)
@@ -317,7 +322,8 @@ class Catalog:
         self._measure_before, self._measure_at = epoch or NO_EPOCH, time.monotonic() + MEASURE_SECONDS
 
     def _weigh_epoch(self, epoch: int) -> int:
-        """A file whose size has changed is noted for repair. Returns how many entries were looked at."""
+        """Add up an epoch's bytes, and note for repair any file whose size has changed. Returns how many entries were
+        looked at."""
         log_bytes, sizes = 0, {}
         with suppress(FileNotFoundError), os.scandir(self._disk.objects.epoch_folder(epoch)) as files:
             for file in files:
