@@ -9,6 +9,7 @@ import pytest
 from xxhash import xxh3_64_intdigest
 
 import hedgerow
+from hedgerow import values
 from hedgerow.engine.data import _pages, pages, segments
 from hedgerow.format.segment import Column
 from hedgerow.storage import _at_hand
@@ -57,6 +58,32 @@ def test_the_pages_that_hold_ranges():
         positions = np.concatenate(list(map(np.arange, starts, stops)))
         expected = np.unique(bounds.searchsorted(positions, "right") - 1).tolist()
         assert _pages.holding(bounds.tolist(), starts.tolist(), stops.copy().data) == expected
+
+
+@pytest.mark.parametrize("form", ["even", "hex", "uneven"])
+def test_a_page_that_was_checked_once_is_read_by_its_blocks(file, form):
+    """Damage to the blocks of a value gives nothing. Damage elsewhere does not stop it from being read."""
+    path, rng = file[0], np.random.default_rng(1)
+    sizes = rng.integers(0, 30, 2000) if form == "uneven" else [16] * 2000
+    column = pa.array([rng.bytes(size).hex() if form == "hex" else rng.bytes(size) for size in sizes])
+    starts, offsets, stored = values.light_pages(column, values.PAGE_BYTES)
+    page = bytes(stored[: offsets[1]])
+    described = {"x": Column(b"t", starts[:2], [0, len(page)], [xxh3_64_intdigest(page)])}
+
+    def pick(start, stored):
+        path.write_bytes(stored)
+        visit = (os.fsencode(path), 0), 0, starts[1], described, [start], [start + 3]
+        found = _pages.load((visit,), {"x": b"t"}, lambda size: bytearray(b"\xff" * size), sys.maxsize)
+        return found and values.assemble(column.type, found[0], np.array([[0], [start], [3]]), 3)
+
+    for start in range(starts[1] - 2):
+        assert pick(start, page) == column[start : start + 3]
+    for start in 0, starts[1] // 2, starts[1] - 3:
+        outcomes = []
+        for at in range(0, len(page), 1024):
+            outcomes.append(found := pick(start, page[:at] + bytes([page[at] ^ 1]) + page[at + 1 :]))
+            assert found is None or found == column[start : start + 3]
+        assert 0 < sum(each is None for each in outcomes) <= 16 < len(outcomes)
 
 
 def test_few_values_are_picked_from_pages_of_every_form(file, tmp_path, monkeypatch):

@@ -5,6 +5,7 @@
 #include <Python.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "../../storage/at_hand.h"
@@ -175,6 +176,89 @@ static int cut_down(Page *page, Pick *picks, char *at) {
     return 1;
 }
 
+/* A page's checksum covers all of it, so one value costs a read of 64 KB. Whoever has read and checked a page for a few
+ * values therefore notes a checksum for each of its blocks, and later look-ups read only the blocks that they need.
+ * Processes that are forked from one share the notes, without a lock. Each sum is mixed with the page's checksum and the
+ * block's place, so a note that is torn or replaced only fails to match. See journal/looking-up-ids.md.
+ */
+#define BLOCK_BYTES 4096
+#define LEAST_BLOCKS 4
+#define MOST_BLOCKS 17
+#define NOTED_PAGES (1 << 16)
+typedef struct { uint64_t checksum, head[2], head_sum, sums[MOST_BLOCKS]; } Note;
+static volatile Note *notes;
+
+static int is_worth_a_note(const Page *page) {
+    return notes && xxh3 && page->picks && LEAST_BLOCKS * BLOCK_BYTES <= page->size && page->size <= MOST_BLOCKS * BLOCK_BYTES;
+}
+
+/* A page has two places for its note, so that few pages take turns at one. */
+static volatile Note *place_for(const Page *page, int which) { return notes + (page->checksum >> 32 * which) % NOTED_PAGES; }
+
+static volatile Note *note_of(const Page *page) {
+    for (int which = 0; is_worth_a_note(page) && which < 2; which++)
+        if (place_for(page, which)->checksum == page->checksum) return place_for(page, which);
+    return NULL;
+}
+
+static uint64_t head_sum(const Page *page, const char *at) { return xxh3(at, HEAD_BYTES) ^ ~page->checksum; }
+
+static uint64_t block_sum(const Page *page, const char *at, i64 block) {
+    i64 start = block * BLOCK_BYTES;
+    return xxh3(at + start, Py_MIN(BLOCK_BYTES, page->size - start)) ^ page->checksum * (2 * block + 1);
+}
+
+/* Whether each value lies at a place that the page's head, and at most its table, tell. */
+static int has_plain_form(const char *at) {
+    u32 form = u32_at((const u8 *)at, 0);
+    return form == EVEN || form == HEX || form == UNEVEN;
+}
+
+static void note_blocks(const Page *page, const char *at) {
+    if (!is_worth_a_note(page) || !has_plain_form(at)) return;
+    volatile Note *note = note_of(page), *first = place_for(page, 0), *second = place_for(page, 1);
+    if (!note) note = !first->checksum ? first : !second->checksum ? second : place_for(page, first->checksum >> 63);
+    uint64_t head[2];
+    memcpy(head, at, sizeof head);
+    note->head[0] = head[0], note->head[1] = head[1], note->head_sum = head_sum(page, at);
+    for (i64 block = 0; block * BLOCK_BYTES < page->size; block++) note->sums[block] = block_sum(page, at, block);
+    note->checksum = page->checksum;
+}
+
+/* A noted page, with room for all of it `at`, and a bit for each block that has been read there and checked. */
+typedef struct { int file; const Page *page; volatile Note *note; char *at; u32 present; } Sparse;
+
+static int read_blocks(Sparse *in, const u8 *from, i64 size) {
+    i64 start = from - (u8 *)in->at;
+    for (i64 block = start / BLOCK_BYTES; size && block * BLOCK_BYTES < start + size; block++) {
+        i64 offset = block * BLOCK_BYTES, length = Py_MIN(BLOCK_BYTES, in->page->size - offset);
+        if (in->present >> block & 1) continue;
+        if (!read_at_hand(in->file, in->at + offset, length, in->page->offset + offset) ||
+            block_sum(in->page, in->at, block) != in->note->sums[block])
+            return 0;
+        in->present |= 1 << block;
+    }
+    return 1;
+}
+
+/* Reads all that `cut_down` will look at. */
+static int read_picks(Sparse in, const Pick *picks) {
+    Light light;
+    memcpy(in.at, (uint64_t[]){in.note->head[0], in.note->head[1]}, HEAD_BYTES);
+    if (head_sum(in.page, in.at) != in.note->head_sum || !has_plain_form(in.at) ||
+        !light_parse(&light, (Bytes){(u8 *)in.at, in.page->size}, 0))
+        return 0;
+    for (const Pick *pick = picks; pick < picks + in.page->picks; pick++) {
+        i64 start = pick->start - in.page->start, count = pick->stop - pick->start, halves = light.form == HEX;
+        if (count <= 0 || start + count > light.count) return 0;
+        if (light.form == UNEVEN && !read_blocks(&in, light.table + 4 * start, 4 * count + 4)) return 0;
+        i64 first = light.form == UNEVEN ? u32_at(light.table, start) : start * light.width >> halves;
+        i64 size = light_size(&light, start, count);
+        if (size < 0 || !read_blocks(&in, light.bytes.at + first, size >> halves)) return 0;
+    }
+    return 1;
+}
+
 /* Reads the pages one after another into `to`. Returns whether all were there, fitted and were intact. */
 static int read_all(Plan *plan, char *to, char *limit) {
     const char *opened = NULL;
@@ -188,14 +272,21 @@ static int read_all(Plan *plan, char *to, char *limit) {
             if (file >= 0) close(file);
             file = open(opened = page->path, O_RDONLY | O_CLOEXEC);
         }
+        volatile Note *note = note_of(page);
+        if (note && file >= 0 && page->size <= limit - to &&
+            read_picks((Sparse){file, page, note, to}, plan->picks + page->first_pick) &&
+            cut_down(page, plan->picks + page->first_pick, to)) {
+            to += page++->size;
+            continue;
+        }
         Page *next = page + 1;
         i64 size = page->size;
         while (next < end && next->path == page->path && next->offset == page->offset + size && size < READ_BYTES &&
-               !next[-1].picks)
+               !next[-1].picks && !note_of(next))
             size += next++->size;
         is_sound = file >= 0 && size <= limit - to && read_at_hand(file, to, size, page->offset);
         for (; is_sound && page < next; to += page++->size) {
-            is_sound = is_intact(page, to);
+            if ((is_sound = is_intact(page, to))) note_blocks(page, to);
             if (is_sound && page->picks && !cut_down(page, plan->picks + page->first_pick, to)) page->picks = 0;
         }
     }
@@ -206,6 +297,8 @@ static int read_all(Plan *plan, char *to, char *limit) {
 /* Takes the reference to `data`. */
 static int list_one(PyObject *list, long long start, long long stop, PyObject *data) {
     PyObject *listed = data ? Py_BuildValue("LLN", start, stop, data) : NULL;
+    /* A look-up lists thousands, which would soon make Python search the whole process for cycles. */
+    if (listed && PyBytes_CheckExact(data)) PyObject_GC_UnTrack(listed);
     int is_listed = listed && !PyList_Append(list, listed);
     Py_XDECREF(listed);
     return is_listed;
@@ -218,7 +311,8 @@ static int list_all(const Plan *plan, PyObject *view, PyObject *lists) {
         PyObject *list = PyList_GET_ITEM(lists, page->column);
         for (i64 i = 0, from = at; i < page->picks; i++) {
             Pick pick = plan->picks[page->first_pick + i];
-            if (!list_one(list, pick.start, pick.stop, PySequence_GetSlice(view, from, from + pick.size))) return 0;
+            PyObject *data = PyBytes_FromStringAndSize((char *)PyMemoryView_GET_BUFFER(view)->buf + from, pick.size);
+            if (!list_one(list, pick.start, pick.stop, data)) return 0;
             from += (pick.size + 3) / 4 * 4;
         }
         if (page->picks) continue;
@@ -312,6 +406,9 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, 0
 
 PyMODINIT_FUNC PyInit__pages(void) {
     find_xxh3();
+    size_t size = NOTED_PAGES * sizeof(Note);
+    void *shared = notes ? MAP_FAILED : mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANON, -1, 0);
+    if (shared != MAP_FAILED) notes = shared;
     int is_ready = (TYPE = PyUnicode_InternFromString("type")) && (STARTS = PyUnicode_InternFromString("starts")) &&
                    (OFFSETS = PyUnicode_InternFromString("offsets")) &&
                    (CHECKSUMS = PyUnicode_InternFromString("checksums"));

@@ -14,12 +14,13 @@ import pyarrow as pa
 from hedgerow.engine.data import _pages
 from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
 from hedgerow.storage.gathering import READS_AT_ONCE, get_many
-from hedgerow.storage.objects import Bytes, Local, Objects, Span
+from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import Cache, map_eagerly, offload
 from hedgerow.values import Page
 
 _ENTRY_BYTES = 400
+_PLACES_KEPT = 1 << 14
 _MANY_READS = 8
 _GATHERED_READS = 256
 _GATHERED_READ_BYTES = 4 * PAGE_BYTES
@@ -44,6 +45,14 @@ class Visit(msgspec.Struct, gc=False):
     stops: Sequence[int]
     taken: int
     """How many positions that is."""
+    own_bytes: int = 0
+    """Those of the whole segment, leaving out payloads that lie apart."""
+    used_bytes: int = 0
+
+    def __post_init__(self) -> None:
+        segment = self.segment
+        self.own_bytes = segment.claims_offset if segment.has_apart else segment.data_bytes
+        self.used_bytes = self.own_bytes * self.taken // segment.size
 
     def wanted_bytes(self, header: Header, names: Iterable[str]) -> int:
         """About what it takes of these columns, leaving out payloads that lie apart."""
@@ -98,6 +107,8 @@ class Pages:
         self.ahead: Cache[Bytes] = Cache(cache_bytes // 8)
         """The same, for pages that are likely to be read once, and soon."""
         self._earned_bytes = 0.0
+        self._places: dict[str, Place] = {}
+        """Where objects were found, since asking may take a system call. A failed load clears it."""
 
     def keep_ahead(self, segment: Segment, header: Header, whole: Bytes) -> None:
         data = memoryview(whole)
@@ -115,16 +126,21 @@ class Pages:
         """
         if not isinstance(self._objects, Local):
             return None
-        placed = []
+        placed, places = [], self._places
+        if len(places) > _PLACES_KEPT:
+            places.clear()
         for visit, header in zip(visits, headers, strict=True):
-            if not (place := self._objects.place(visit.segment.object)):
+            if not (place := places.get(name := visit.segment.object) or self._objects.place(name)):
                 return None
+            places[name] = place
             stop = visit.base + visit.segment.size
             placed.append((place, visit.base, stop, header.columns, visit.starts, visit.stops))
 
         def load() -> dict[str, list[Page]] | None:
-            found = _pages.load(tuple(placed), types, pa.allocate_buffer, most_bytes)
-            return dict(zip(types, found, strict=True)) if found else None
+            if found := _pages.load(tuple(placed), types, pa.allocate_buffer, most_bytes):
+                return dict(zip(types, found, strict=True))
+            places.clear()
+            return None
 
         return load
 

@@ -4,6 +4,7 @@ A long recording may lie among short clips, and a filter or a subset may want on
 """
 
 from collections.abc import Collection, Mapping
+from operator import floordiv, sub
 
 import numpy as np
 
@@ -17,9 +18,12 @@ _SMALL_BYTES = 1 << 10
 def is_uneven(header: Header) -> bool:
     """Whether a value in its pages is far larger than the mean of its column."""
     for column in header.columns.values():
-        each, first = _by_page(column)
-        stored_bytes = column.offsets[-1] - column.offsets[0]
-        if (each + first).max() > _MOST_TIMES_MEAN * stored_bytes // column.starts[-1] + _SMALL_BYTES:
+        starts, offsets = column.starts, column.offsets
+        most_bytes = _MOST_TIMES_MEAN * (offsets[-1] - offsets[0]) // starts[-1] + _SMALL_BYTES
+        stored, counts = list(map(sub, offsets[1:], offsets)), list(map(sub, starts[1:], starts))
+        if max(map(floordiv, stored, counts)) + max(max(stored) - PAGE_BYTES, 0) <= most_bytes:
+            continue  # This bound spares most columns the arrays, which cost a look-up more than its pages do.
+        if np.add(*_by_page(column)).max() > most_bytes:
             return True
     return False
 

@@ -442,16 +442,11 @@ def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
     return slabs
 
 
-def _own_bytes(segment: Segment) -> int:
-    return segment.claims_offset if segment.has_apart else segment.data_bytes
-
-
-def _used_bytes(visit: Visit) -> int:
-    return _own_bytes(visit.segment) * visit.taken // visit.segment.size
+_used_bytes = attrgetter("used_bytes")
 
 
 def _spare_bytes(visit: Visit, columns: int) -> int:
-    return min(len(visit.starts) * columns * PAGE_BYTES, _own_bytes(visit.segment) - _used_bytes(visit))
+    return min(len(visit.starts) * columns * PAGE_BYTES, visit.own_bytes - visit.used_bytes)
 
 
 def _are_small(visits: list[Visit]) -> bool:
@@ -459,7 +454,7 @@ def _are_small(visits: list[Visit]) -> bool:
     return (
         len(visits) >= _MANY_SEGMENTS
         and 2 * sum(visit.taken for visit in visits) > sum(visit.segment.size for visit in visits)
-        and sum(_own_bytes(visit.segment) for visit in visits) < len(visits) * PAGE_BYTES
+        and sum(visit.own_bytes for visit in visits) < len(visits) * PAGE_BYTES
     )
 
 
