@@ -41,6 +41,7 @@ _SLAB_BYTES = 4 << 20
 _SLAB_PAGES_A_COLUMN = 16
 _SLAB_SEGMENTS = 1024
 _PICKING_THREADS = 6
+_SLABS_A_THREAD = 5
 _MANY_SEGMENTS = 16
 _MOST_KEPT_RUNS = 1 << 14
 _KEY_BYTES = 1000
@@ -291,13 +292,13 @@ class Segments:
         self, visits: list[Visit], slabs: int, runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array] | None:
         """Few values from many light pages, if this machine has them. Each thread starts as soon as it can."""
-        step = -(-len(visits) // min(slabs // 2, _PICKING_THREADS))
+        step = -(-len(visits) // min(-(-slabs // _SLABS_A_THREAD), _PICKING_THREADS))
         loop, loading = asyncio.get_running_loop(), []
         try:
             for start in range(0, len(visits), step):
                 part = visits[start : start + step]
                 headers = await self.headers([visit.segment for visit in part])
-                most_bytes = _SLAB_BYTES + 2 * sum(map(_used_bytes, part))
+                most_bytes = _SLAB_BYTES * -(-_SLABS_A_THREAD // 2) + 2 * sum(map(_used_bytes, part))
                 if not (load := self._pages.loader(part, headers, _encoded(types), most_bytes)):
                     return None
                 loading.append(loop.run_in_executor(None, load))
