@@ -42,11 +42,14 @@ SCHEME = "hedgerow://"
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 _MOST_RENEWALS = 8
-"""A transfer that is cut every time must not start its timeout again for ever."""
+"""How often a transfer that was cut while it made progress may restart its timeout. Without a limit it could go on for
+ever."""
 _MOST_BARS = 8
-"""Each resubmission behind a bar can lose a try of its own."""
+"""How often `_submit_alone` bars earlier tries. The try after each bar can lose its answer too, and then needs
+another."""
 _GIVEN_UP_SECONDS = 2.0
-"""How long a call that was given up is still retried. It may be one that tidies up."""
+"""How long a call is still retried after its caller has given up. It may be the call that tidies up after the
+others."""
 
 
 @dataclass(frozen=True)
@@ -55,13 +58,13 @@ class Session:
 
     target: str
     token: InitVar[str | None]
-    """None leaves it to the handle."""
+    """None to use the token that `handle` stands for."""
     ca_file: str | None
     timeout: float
     handle: str = field(default="", repr=False)
-    """What stands for the token. See `keyring`."""
+    """A name for the token, which is safe to pickle. `keyring` has the token itself."""
     doubted: set[str] | None = field(default=None, repr=False, compare=False)
-    """The calls of one operation share it. It gets the op id once a try may still land."""
+    """The op ids of tries that got no answer, and so may still land. The several calls of one import share this set."""
 
     def __post_init__(self, token: str | None) -> None:
         if token:
@@ -84,6 +87,8 @@ class Session:
         return self.exchange(request, data)[1]
 
     def operate(self, request: Operation, data: pa.Table | None = None) -> Any:
+        """Submit an operation, and return its outcome or raise its refusal. A refusal means that no try of it will
+        land."""
         given, request = request, _checked(request)
         try:
             outcome = self._submit(request, data)
@@ -110,7 +115,8 @@ class Session:
     def _submit_alone(
         self, request: Operation, data: pa.Table | None, refusal: HedgerowError, bars: int = _MOST_BARS
     ) -> Any:
-        """A refusal that is not recorded is final only once no earlier try can land. So bar those first."""
+        """Submit again once all earlier tries are barred. Until then, one of them could land after an unrecorded
+        refusal."""
         try:
             ticket = self.call(BarTries(request.op_id, request.target, call_of(request)))
         except Unavailable as error:
@@ -138,7 +144,8 @@ class Session:
         return answer, None if table is None else self.filled(table)
 
     def filled(self, table: pa.Table) -> pa.Table | None:
-        """With the payloads that its links or its read plan stand for. None if the plan fails: then read anew."""
+        """The table, with the payloads that its links or its read plan stand for. None if the plan fails: then ask
+        again."""
         if table.schema.get_field_index(PLAN) >= 0:
             return cast("Remote", self._transport()).filled(table, time.monotonic() + self.timeout)
         if table.schema.get_field_index(LINK) >= 0:
@@ -148,7 +155,8 @@ class Session:
         return table
 
     def exchange_links(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
-        """`exchange`, but it leaves linked payloads unread."""
+        """Send a request, again and again until it is answered or time is up. Unlike `exchange`, it fetches no
+        payloads."""
         request = _checked(request)
         is_given_up = giving_up.watch()
         timeout = max(self.timeout, request.least_timeout)
@@ -213,6 +221,7 @@ def _is_refusal_in_doubt(error: HedgerowError) -> bool:
 
 
 def _checked(request: R) -> R:
+    """The request as a node would decode it, so that a bad argument is refused alike by a folder and a cluster."""
     try:
         return cast(
             "R", msgspec.msgpack.decode(msgspec.msgpack.encode(request, enc_hook=_plain), type=type(request))
@@ -233,12 +242,13 @@ def _failing_over(request: Request[Any]) -> Request[Any]:
 
 @public()
 def _unpickled(target: str, ca_file: str | None, timeout: float, handle: str) -> Session:
-    """Saved pickles call it, so its name and arguments never change."""
+    """Saved pickles of a `Session` call this function, so its name and arguments never change."""
     return Session(target, None, ca_file, timeout, handle)
 
 
 def _for_a_child(session: Session) -> tuple[Any, ...]:
-    """`multiprocessing` has a pickler of its own for its pipes. A pool may be older than the connection."""
+    """Pickle a session with its token, for the pipes of `multiprocessing` only. A pool's workers may have started
+    before the connection was made, and so not know the token."""
     return Session, (
         session.target,
         session.known_token(),

@@ -32,11 +32,12 @@ _STEP_BYTES = 512 << 10
 _HEAP_BYTES = 1 << 20
 _FEW_SPOOLS = 64
 _CROWDED_STEP_BYTES = 16 << 10
-"""Each transfer on the disk keeps a step in memory. Beyond the first few, that is less than its connection may hold."""
+"""Each spooled transfer keeps one step in memory. With more than `_FEW_SPOOLS`, a step is less than its connection's
+own buffers."""
 SPOOL_BYTES = 4 << 30
 """Beyond this, or on a disk with little room, slow clients keep their places."""
 _LEFT_FREE_BYTES = 2 * RESERVE_BYTES
-"""On a small disk it shrinks with the reserve."""
+"""Spools leave this much of the disk free. On a small disk that shrinks with the reserve."""
 
 
 @dataclass(slots=True)
@@ -55,7 +56,7 @@ class Transfers:
         self._is_watching = False
 
     async def receive(self, http: Exchange, place: Place, size_bytes: int) -> Bytes:
-        """The place is held at the start, and at the end."""
+        """Read a request's body. Its place is held before and after, but given up meanwhile if the body is spooled."""
         body = _room(size_bytes)
         self._watch(http, place, size_bytes)
         try:
@@ -79,7 +80,7 @@ class Transfers:
         return body
 
     async def send(self, http: Exchange, place: Place, parts: list[Bytes]) -> None:
-        """It empties `parts`, so that what has been sent or spooled is freed."""
+        """Send a large answer. This empties `parts`, so that what has been sent or spooled is freed."""
         size_bytes, pieces = sum(map(len, parts)), http.begin_answer(HTTPStatus.OK, parts)
         parts.clear()
         place.keep(size_bytes)
@@ -159,5 +160,6 @@ class Transfers:
 
 
 def _room(size_bytes: int) -> memoryview:
-    """Arrow aligns what it takes from the heap, and glibc may then not fit a body into the hole that the last left."""
+    """Memory for a body. A small one avoids Arrow's allocator, whose alignment keeps glibc from reusing the hole that
+    the last body left."""
     return np.empty(size_bytes, np.uint8).data if size_bytes <= _HEAP_BYTES else wire.allocate(size_bytes)
