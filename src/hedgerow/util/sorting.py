@@ -1,16 +1,17 @@
-"""Sorting integers faster than `argsort` does."""
+"""Sorting integers faster than `argsort` does. See `journal/what-memory-costs-a-cycle.md`."""
 
 import numpy as np
 from numpy.typing import NDArray
 
+from hedgerow.util import _sorting
+
+_FEW = 256
+"""Fewer numbers are sorted sooner than a radix sort clears its counters."""
+
 
 def ascending_order(numbers: NDArray[np.int64]) -> NDArray[np.int64]:
-    """A stable `argsort` of numbers from 0. It sorts them with their places in their low bits."""
-    bits = len(numbers).bit_length()
-    if numbers.max(initial=0) >> 63 - bits:
-        return np.argsort(numbers, kind="stable")
-    order = numbers << bits
-    order |= np.arange(len(numbers))
-    order.sort()
-    order &= (1 << bits) - 1
-    return order
+    """A stable `argsort`."""
+    order = np.empty(len(numbers), np.int64)
+    if len(numbers) >= _FEW and _sorting.find_order(np.ascontiguousarray(numbers, np.int64), order):
+        return order
+    return np.argsort(numbers, kind="stable")

@@ -26,7 +26,7 @@ typedef uint64_t u64;
 #endif
 
 /* The time goes on misses of the cache and the TLB. Lines are fetched into the second cache, which can wait for far more
- * of them at once than the first. See journal/prefetching-into-the-second-cache.md. */
+ * of them at once than the first. See journal/what-memory-costs-a-cycle.md. */
 #define FETCH(address) __builtin_prefetch(address, 0, 2)
 
 /* A prefetch that misses the TLB holds up the instructions after it, so such misses overlap only in a loop that does
