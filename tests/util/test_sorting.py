@@ -8,8 +8,8 @@ from hedgerow.util.sorting import ascending_order
 @pytest.mark.parametrize("span_bits", [0, 1, 12, 13, 24, 25, 37, 47, 51, 55, 56, 62])
 @pytest.mark.parametrize("least", [0, 5 << 16, -(1 << 40)])
 def test_the_order_is_that_of_a_stable_sort(count, span_bits, least):
-    numbers = least + np.random.default_rng(count).integers(0, 1 << span_bits, count)
-    numbers[count // 2 :: 3] = numbers[: count // 2 + 1 : 3][: len(numbers[count // 2 :: 3])]
+    rng = np.random.default_rng(count)
+    numbers = least + rng.choice(rng.integers(0, 1 << span_bits, count + 1), count)  # Many come twice.
     assert np.array_equal(ascending_order(numbers), np.argsort(numbers, kind="stable"))
 
 
