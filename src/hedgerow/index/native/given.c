@@ -6,7 +6,7 @@ FOR_EACH_PROCESSOR int read_given(const Given *claims, Buffer *queries, u32 *all
     queries->used = 0;
     Query *out = extend(queries, given.count * sizeof(Query));
     if (!out) return FAILED;
-    for (size_t at = 0; at < Py_MIN(given.bytes, 1 << 16); at += 64) FETCH(given.data + at); /* They came long ago. */
+    for (size_t at = 0; at < Py_MIN(given.bytes, 1 << 16); at += 64) __builtin_prefetch(given.data + at, 0, 2); /* They came long ago. */
     Unsqueezing it = {given.data, given.data + given.bytes, given.seed};
     u32 slots = 0;
 #define EACH(is_read, key, detail, position) \

@@ -52,7 +52,7 @@ static inline u16 mark_of(u64 key) { return Py_MAX(key % PRINTS, 2) * LANES; }
 FOR_EACH_PROCESSOR void guide_add_claims(Guide *guide, int lane, const Claim *claims, size_t count) {
     pthread_mutex_lock(&guide->filling);
     for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, line_for(guide, claims[i].key));
+        PREFETCH_AHEAD(i, count, line_for(guide, claims[i].key));
         Line *line = line_for(guide, claims[i].key);
         if (line->count < LINE_MARKS) line->marks[line->count++] = mark_of(claims[i].key) + lane;
         else if (line->count == LINE_MARKS || line->count > OVERFLOWN + lane) line->count = OVERFLOWN + lane;
@@ -82,7 +82,7 @@ int guide_add(Guide *guide, const Source *sources, int count, int *culprit) {
 FOR_EACH_PROCESSOR size_t guide_route(const Guide *guide, const Query *queries, size_t count, Route *routes) {
     Route *route = routes;
     for (size_t i = 0; i < count; i++) {
-        PREFETCH(i, count, line_for(guide, queries[i].key));
+        PREFETCH_AHEAD(i, count, line_for(guide, queries[i].key));
         Line line = *line_for(guide, queries[i].key);
         u32 met = equal_halfwords(&line, (u16)-LANES, mark_of(queries[i].key));
         u64 lanes = (u64)(met != 0) << line.marks[__builtin_ctz(met | 1 << (LINE_MARKS - 1))] % LANES;

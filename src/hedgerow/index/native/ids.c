@@ -120,7 +120,7 @@ FOR_EACH_PROCESSOR static int search_tags(Probe *probe, const Query *queries) {
             for (size_t i = start; are_tags_cold && i < stop; i++) read_line_ahead(probe, visits[i].source, visits[i].line);
             u64 began = nanoseconds();
             for (size_t i = start; i < stop; i++) {
-                PREFETCH(i, count, visits[i].line);
+                PREFETCH_AHEAD(i, count, visits[i].line);
                 Visit visit = visits[i];
                 if (!read_tags(sources[visit.source].run, queries + visit.query, visit, &pass, &spill)) return probe->culprit = visit.source, DAMAGED;
             }
@@ -141,7 +141,7 @@ FOR_EACH_PROCESSOR static int search_entries(Probe *probe, const Query *queries)
         for (size_t i = start; are_entries_cold && i < stop; i++) read_line_ahead(probe, passes[i].source, passes[i].line);
         u64 began = nanoseconds();
         for (size_t i = start; i < stop; i++) {
-            PREFETCH(i, count, passes[i].line);
+            PREFETCH_AHEAD(i, count, passes[i].line);
             const Pass pass = passes[i];
             const Query query = queries[pass.query];
             const Run *run = sources[pass.source].run;

@@ -25,17 +25,31 @@ typedef uint64_t u64;
 #define FOR_EACH_PROCESSOR
 #endif
 
-/* The time goes on misses of the cache and the TLB. Lines are fetched into the second cache, which can wait for far more
- * of them at once than the first. See journal/what-memory-costs-a-cycle.md. */
-#define FETCH(address) __builtin_prefetch(address, 0, 2)
+/* Zen 4 drops much of a burst of prefetches into the first cache, and none into the second. On Zen 3 the first is
+ * quicker. AVX-512 tells the two apart. See journal/what-memory-costs-a-cycle.md. */
+#ifdef __x86_64__
+#define FETCH(address) (__builtin_cpu_supports("avx512f") ? __builtin_prefetch(address, 0, 2) : __builtin_prefetch(address))
+#else
+#define FETCH(address) __builtin_prefetch(address)
+#endif
 
-/* A prefetch that misses the TLB holds up the instructions after it, so such misses overlap only in a loop that does
- * nothing else. Put this first in a loop of `i` from 0 to `count`. It asks for `address`, a function of `i`, for a burst
- * of steps at once, and keeps one burst ahead. */
+/* The time goes on misses of the cache and the TLB. A prefetch that misses the TLB holds up the instructions after it,
+ * so such misses overlap only in a loop that does nothing else. Put this first in a loop of `i` from 0 to `count`.
+ * It asks for `address`, a function of `i`, for a burst of steps at once. */
 #define BURST 128
 #define PREFETCH(i, count, address) do { \
     if (i % BURST) break; \
-    size_t start = i ? i + BURST : 0, stop = Py_MIN(i + 2 * BURST, count); \
+    const void *burst[BURST]; \
+    size_t start = i, length = Py_MIN(BURST, (count) - start); \
+    for (size_t i = start; i < start + length; i++) burst[i - start] = address; \
+    for (size_t step = 0; step < length; step++) FETCH(burst[step]); } while (0)
+
+/* The same for a loop whose steps take as long as their misses. It keeps ahead, so that work and misses overlap. */
+#define STRIDE 32
+#define AHEAD 32
+#define PREFETCH_AHEAD(i, count, address) do { \
+    if (i % STRIDE) break; \
+    size_t start = i ? i + AHEAD : 0, stop = Py_MIN(i + AHEAD + STRIDE, count); \
     for (size_t i = start; i < stop; i++) FETCH(address); } while (0)
 
 enum { VALUES, IDS, KINDS };

@@ -5,7 +5,6 @@
 #define FEW 24
 #define MANY 1024
 #define MOST_DIGITS 3
-#define AHEAD 32
 
 static inline void insert_each(Claim *claims, size_t count) {
     for (size_t i = 1, at; i < count; i++) {

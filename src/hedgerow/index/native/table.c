@@ -223,7 +223,7 @@ static inline Py_ssize_t add(Table *table, u32 segment, int kind, const Query *c
     u32 region_part = 0, counts[SLOTS] = {0}, slot = 0, in_slot = 0, added = 0;
     u64 region = UINT64_MAX;
     for (size_t i = 0; i < count; i++) {
-        if (links) PREFETCH(i, count, heads_for(table, kind, claims[i].key));
+        if (links) PREFETCH_AHEAD(i, count, heads_for(table, kind, claims[i].key));
         const Query claim = claims[i];
         u64 key = claim.key;
         if (!(slots >> slot_of(key) & 1)) continue;
