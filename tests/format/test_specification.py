@@ -13,6 +13,8 @@ from make_fixture import FIXTURES, write_store
 from msgspec import msgpack
 from spec_reader import Folder, siphash
 
+from hedgerow.format.claims import claim_keys
+
 SPECIFICATION = (Path(__file__).parents[2] / "docs" / "reference" / "format.md").read_text()
 
 
@@ -26,6 +28,14 @@ def written(tmp_path_factory):
 def test_the_reference_hash_gives_the_published_vector():
     halves = siphash(bytes(range(16)), b"")
     assert b"".join(half.to_bytes(8, "little") for half in halves).hex() == "a3817f04ba25a8e66df67214c7550293"
+
+
+@pytest.mark.parametrize("count", [1, 5, 8, 9, 100])
+def test_ids_of_mixed_lengths_hash_together_as_each_does_alone(count):
+    secret, ids = bytes(range(16)), [str(at) * (at * 7 % 23) for at in range(count)]
+    claims = claim_keys(secret, ids)
+    found = zip(claims.keys.tolist(), claims.details.tolist(), strict=True)
+    assert list(found) == [tuple(siphash(secret, id.encode())) for id in ids]
 
 
 def test_the_same_calls_give_the_fixtures_digests(written):

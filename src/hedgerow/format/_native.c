@@ -12,20 +12,24 @@ typedef uint8_t u8;
 #define CLAIM_BYTES 18
 #define UNLOCKED_IDS (1 << 16) /* Handing over the interpreter lock costs more than hashing fewer. */
 
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx512f", "avx2", "default")))
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#elif defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx2", "default")))
 #else
 #define FOR_EACH_PROCESSOR
 #endif
 
-typedef u64 Lanes __attribute__((vector_size(8 * LANES)));
+/* The lanes lie in two vectors, whose steps overlap. With AVX2, GCC would keep a single one of 64 bytes in memory. */
+typedef u64 Lanes __attribute__((vector_size(8 * LANES / 2)));
 
 #define ROTATE(x, n) (((x) << (n)) | ((x) >> (64 - (n))))
-#define ROUND do { \
-    a += b; b = ROTATE(b, 13) ^ a; a = ROTATE(a, 32); c += d; d = ROTATE(d, 16) ^ c; \
-    a += d; d = ROTATE(d, 21) ^ a; c += b; b = ROTATE(b, 17) ^ c; c = ROTATE(c, 32); } while (0)
-#define ABSORB(word) do { d ^= word; ROUND; ROUND; a ^= word; } while (0)
-#define EACH_LANE(f) ((Lanes){f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)})
+#define BOTH(...) for (int v = 0; v < 2; v++) { __VA_ARGS__; }
+#define ROUND BOTH( \
+    a[v] += b[v]; b[v] = ROTATE(b[v], 13) ^ a[v]; a[v] = ROTATE(a[v], 32); c[v] += d[v]; d[v] = ROTATE(d[v], 16) ^ c[v]; \
+    a[v] += d[v]; d[v] = ROTATE(d[v], 21) ^ a[v]; c[v] += b[v]; b[v] = ROTATE(b[v], 17) ^ c[v]; c[v] = ROTATE(c[v], 32))
+#define ABSORB(word) do { BOTH(d[v] ^= word[v]) ROUND ROUND BOTH(a[v] ^= word[v]) } while (0)
+#define FILL(x, f) BOTH(x[v] = (Lanes){f(4 * v), f(4 * v + 1), f(4 * v + 2), f(4 * v + 3)})
 
 static inline u64 u64_at(const u8 *at) {
     u64 word;
@@ -54,26 +58,29 @@ FOR_EACH_PROCESSOR static void siphash(const u64 key[2], const u8 *text, const u
             texts[lane] = text + offsets[i], lengths[lane] = offsets[i + 1] - offsets[i];
             shortest = Py_MIN(shortest, lengths[lane]), longest = Py_MAX(longest, lengths[lane]);
         }
-        Lanes zero = {0}, a = zero + (key[0] ^ 0x736f6d6570736575), b = zero + (key[1] ^ 0x646f72616e646f6d ^ 0xee);
-        Lanes c = zero + (key[0] ^ 0x6c7967656e657261), d = zero + (key[1] ^ 0x7465646279746573);
+        Lanes zero = {0}, a[2], b[2], c[2], d[2], word[2] = {0}, keys[2], details[2];
+        BOTH(a[v] = zero + (key[0] ^ 0x736f6d6570736575), b[v] = zero + (key[1] ^ 0x646f72616e646f6d ^ 0xee))
+        BOTH(c[v] = zero + (key[0] ^ 0x6c7967656e657261), d[v] = zero + (key[1] ^ 0x7465646279746573))
 #define WHOLE(lane) u64_at(texts[lane] + at)
 #define PADDED(lane) word_of(texts[lane], lengths[lane], at)
 #define IS_OVER(lane) -(u64)(at > lengths[lane])
+#define UNDO(x) x[v] ^= (x[v] ^ x##0[v]) & over[v]
         for (; at + 8 <= shortest; at += 8) {
-            Lanes word = EACH_LANE(WHOLE);
+            FILL(word, WHOLE)
             ABSORB(word);
         }
         for (; at <= longest; at += 8) {
-            Lanes word = EACH_LANE(PADDED), a0 = a, b0 = b, c0 = c, d0 = d;
+            Lanes a0[2], b0[2], c0[2], d0[2], over[2] = {0};
+            FILL(word, PADDED)
+            BOTH(a0[v] = a[v], b0[v] = b[v], c0[v] = c[v], d0[v] = d[v])
             ABSORB(word);
             if (at <= shortest) continue;
-            Lanes over = EACH_LANE(IS_OVER);
-            a ^= (a ^ a0) & over, b ^= (b ^ b0) & over, c ^= (c ^ c0) & over, d ^= (d ^ d0) & over;
+            FILL(over, IS_OVER)
+            BOTH(UNDO(a), UNDO(b), UNDO(c), UNDO(d))
         }
-        c ^= 0xee; ROUND; ROUND; ROUND; ROUND;
-        Lanes keys = a ^ b ^ c ^ d;
-        b ^= 0xdd; ROUND; ROUND; ROUND; ROUND;
-        Lanes details = a ^ b ^ c ^ d;
+        BOTH(c[v] ^= 0xee) ROUND ROUND ROUND ROUND
+        BOTH(keys[v] = a[v] ^ b[v] ^ c[v] ^ d[v], b[v] ^= 0xdd) ROUND ROUND ROUND ROUND
+        BOTH(details[v] = a[v] ^ b[v] ^ c[v] ^ d[v])
         if (used == LANES) memcpy(out + first, &keys, 8 * LANES), memcpy(out + count + first, &details, 8 * LANES);
         else memcpy(out + first, &keys, 8 * used), memcpy(out + count + first, &details, 8 * used);
     }
