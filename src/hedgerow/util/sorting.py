@@ -1,4 +1,4 @@
-"""Sorting integers faster than `argsort` does. See `journal/what-memory-costs-a-cycle.md`."""
+"""Sorting integers faster than `argsort` does. See `journal/loops-on-two-processors.md`."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -26,7 +26,7 @@ typedef uint64_t u64;
 #endif
 
 /* Zen 4 drops much of a burst of prefetches into the first cache, and none into the second. On Zen 3 the first is
- * quicker. AVX-512 tells the two apart. See journal/what-memory-costs-a-cycle.md. */
+ * quicker. AVX-512 tells the two apart. See journal/loops-on-two-processors.md. */
 #ifdef __x86_64__
 #define FETCH(address) (__builtin_cpu_supports("avx512f") ? __builtin_prefetch(address, 0, 2) : __builtin_prefetch(address))
 #else
