@@ -169,6 +169,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands. Writers now gather on a few of the fronts. |
 | [few-busy-fronts](few-busy-fronts.md) | Writers gather on as few fronts as their load needs, which send at once. | Stands |
 | [sparing-the-leader](sparing-the-leader.md) | A wide cluster's leader tells clients under load to write through other nodes. | Stands |
+| [loops-on-two-processors](loops-on-two-processors.md) | Hashing, sorting and prefetching that suit both AVX2 and AVX-512. | Stands |
 | [handing-writers-over](handing-writers-over.md) | A front passes a writer's socket to a needed front before the TLS handshake. | Stands |
 | [what-is-left-in-a-front](what-is-left-in-a-front.md) | Where a front's time goes, and what would not shorten it. | Record |
 | [what-a-message-costs](what-a-message-costs.md) | Wake-ups and page faults are dear, so heaps lie in huge pages. | Stands |
