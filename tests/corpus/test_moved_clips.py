@@ -152,3 +152,20 @@ def test_the_times_within_a_cut_are_among_its_times(lab, column, whole, is_remov
     assert lab.report.left_out == 0
     row = correct(f"id,path,start,duration,{column}\na,r.wav,0.5,0.5,\n")["a"]
     assert (row.get(column), row["import/duration"], row["text"]) == (None, 0.5, "hi")
+
+
+def test_a_cut_with_new_audio_inherits_no_alignment(lab):
+    def load(path, **said):
+        source = {"type": "file", "channels": [0], "source": path}
+        recording = {"id": "r", "sources": [source], "sampling_rate": 8000, "num_samples": 8000}
+        part = {"id": "a", "start": 0.0, "duration": 1.0, "channel": 0}
+        cut = part | {"recording": recording | {"duration": 1.0}, "type": "MonoCut"}
+        cut["supervisions"] = [part | {"recording_id": "r", "text": "hi"} | said]
+        files = {"cuts.jsonl": jsonl(cut), "old.wav": wav(0, 1), "new.wav": wav(1, 1)}
+        row = lab.load(files, "cuts.jsonl", replace=True)["a"]
+        return row["payload"], row["supervisions"][0]["alignment"]
+
+    before = load("old.wav", alignment={"word": [["hi", 0.5, 0.25]]})
+    assert load("old.wav", speaker="ann") == before and lab.report.left_out == 0
+    assert load("new.wav") == before and lab.complaints().endswith("it lacks 'alignment'")
+    assert load("new.wav", alignment=None) == (wav(1, 1), None)
