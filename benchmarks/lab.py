@@ -132,7 +132,7 @@ def work(machine, workers, start, seconds, period):
         time.sleep(max(0, start - time.time()))
         while time.time() < end:
             pin = store.pin(TRUNK, name := f"lab/pin-{machine}-{len(records)}")
-            records.append({"kind": "pin", "name": name, "commit": pin.commit, "rows": pin.count()})
+            records.append({"kind": "pin", "name": name, "commit": pin.id, "rows": pin.count()})
             time.sleep(max(0, min(PIN_SECONDS, end - time.time())))
         for number, process in processes.items():
             if number % 4 == 0:
@@ -200,7 +200,7 @@ def report():
     by_team = {team: [it for it in batches if it["team"] == team] for team in {it["team"] for it in batches}}
     unsaved = sum(check_team(store, *it) for it in by_team.items())
     for pin in pins:
-        assert ((now := store.snapshot(pin["name"])).commit, now.count()) == (pin["commit"], pin["rows"])
+        assert ((now := store.snapshot(pin["name"])).id, now.count()) == (pin["commit"], pin["rows"])
     left = [name for name in store.branches() if name.startswith("lab/") and name[4].isdigit()]
     assert not left, f"{len(left)} jobs' branches are left"
     print(f"All is right, with {len(pins)} pins. {unsaved:,} values were computed twice or not saved.")
