@@ -4,9 +4,10 @@
     python benchmarks/lab.py work --machine I --workers 500 --start UNIX_TIME --seconds 120     # on every machine
     python benchmarks/lab.py report
 
-The store comes from HEDGEROW_STORE. Three workers in four run jobs: branch, import 10,000 rows, attach a key, merge and
-delete. One job in 50 is then run again from the top. The others run `enrich` over the whole trunk, on 30 teams' branches,
-until SIGTERM preempts them. Each machine pins the trunk every 10 s. `report` merges the teams' branches, and checks it all.
+The store comes from HEDGEROW_STORE. Three workers in four run jobs: branch, import 10,000 rows, attach a key,
+merge and delete. One job in 50 is then run again from the top. The others run `enrich` over the whole trunk, on 30
+teams' branches, until SIGTERM preempts them. Each machine pins the trunk every 10 s.
+`report` merges the teams' branches, and checks it all.
 """
 
 import gc

@@ -81,4 +81,4 @@ Leaving parts out, in those longer lists, bounds what more could be had from a h
 On 13 local nodes at 49 cycles a second, with their idle time, 47% of segments were bare acknowledgements. Linux holds one back for about 40 ms, so it rides on data only if the connection is used that often. Fewer and busier connections would save them.
 
 These machines use BBR, which paces a frame's packets by a timer. We could not add delay to a local link, so whether CUBIC is cheaper is **not measured**.
-ChaCha20 did 4.0 GB/s here against 2.8 for AES-256-GCM under OpenSSL 3.0, but that depends on the processor. `aiofastnet` has had no release since [it hung](what-a-message-costs.md).
+ChaCha20 did 4.0 GB/s here against 2.8 for AES-256-GCM under OpenSSL 3.0, but that depends on the processor. `aiofastnet` has had no release since [it hung](../what-a-message-costs.md).

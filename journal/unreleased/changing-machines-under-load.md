@@ -24,7 +24,7 @@ Each mover works half of the time while users are active. That suits a machine w
 
 With cycles of 1,000 rows, at 79 a second for a top of 158, the four steps had 2.0, 0.6, 2.9 and 1.7 s, though the load ended during the last. At 140 a second, half of what the lean driver reaches, the ordinary clients overloaded the cores.
 
-Three nodes ended with 350 MB each, and the other four with 268 to 297. Most of this store is small objects, whose writers [choose names](chosen-copies.md) that avoid dead and slow machines, and four were so for much of its life.
+Three nodes ended with 350 MB each, and the other four with 268 to 297. Most of this store is small objects, whose writers [choose names](../chosen-copies.md) that avoid dead and slow machines, and four were so for much of its life.
 That is the likely cause, and is not proved. A move evens out slots, not bytes. With names at random, disks ended 2 to 7% off even.
 
 ## Idle moves

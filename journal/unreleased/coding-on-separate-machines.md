@@ -4,7 +4,7 @@
 
 ## The questions
 
-On one machine, 13 nodes with coded objects carry only a fifth more cycles than 0.6.0 ([the figures](what-coding-and-age-left.md)). There the nodes share one disk and 32 cores, and a packet is nearly free. So that run cannot say:
+On one machine, 13 nodes with coded objects carry only a fifth more cycles than 0.6.0 ([the figures](../what-coding-and-age-left.md)). There the nodes share one disk and 32 cores, and a packet is nearly free. So that run cannot say:
 
 1. **What limits 13 machines now:** their disks, their links, CPU spent on packets, or one serial loop? A put writes a third of the bytes, but calls twelve machines for seven. The answer decides whether puts need fewer calls or fewer bytes, and whether writers should be gathered on fewer machines at all.
 2. **Does audio go three times as fast?** One machine has no links to fill.

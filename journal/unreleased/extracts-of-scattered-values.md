@@ -2,7 +2,7 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-**Problem.** Since values [left the guides](values-by-address.md), a search for values that exist looks in every run: 11 to 26 ms for 10,000, where 0.6.0 took 1.7. Memory must stay under a byte a value.
+**Problem.** Since values [left the guides](../values-by-address.md), a search for values that exist looks in every run: 11 to 26 ms for 10,000, where 0.6.0 took 1.7. Memory must stay under a byte a value.
 
 | option | verdict |
 | --- | --- |

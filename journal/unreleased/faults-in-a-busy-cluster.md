@@ -2,13 +2,13 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-**Problem.** Several paths are taken only by a busy cluster: [standbys in bulk and held announcements](holders-that-follow-in-bulk.md), [spaced puts](puts-as-lists.md), and [the leader's rest](the-leaders-loop.md). The fault test's load reaches none. And [seed 811](faults-while-machines-change.md) had not been run again as far as it had failed. A model that wrote none of that code tried both.
+**Problem.** Several paths are taken only by a busy cluster: [standbys in bulk and held announcements](holders-that-follow-in-bulk.md), [spaced puts](puts-as-lists.md), and [the leader's rest](the-leaders-loop.md). The fault test's load reaches none. And [seed 811](../faults-while-machines-change.md) had not been run again as far as it had failed. A model that wrote none of that code tried both.
 
 ## What was held to which promise
 
-| [promise](../docs/reference/promises.md) | checked by |
+| [promise](../../docs/reference/promises.md) | checked by |
 | --- | --- |
-| 1 to 6 and 9, which are the five original promises, and those on garbage | [The fault test](../faults/README.md) and its census |
+| 1 to 6 and 9, which are the five original promises, and those on garbage | [The fault test](../../faults/README.md) and its census |
 | 7, and the laws of merging | Its model, with removals, reverts and restores |
 | 2, 3 and 5 again, for the crowd | `hedgerow bench` compares each answer, its trunk's log and every final cell. |
 | One node's fault stops merges for 3 s at most. | The gaps of the recorded trunk |
@@ -44,7 +44,7 @@ Everything shared seven cores, which gave 115 to 147 cycles a second on average,
 
 No record that was checked had a loss or a wrong answer. 9051 and 9071 were not run again after their fixes.
 
-- **A. The checker's error.** A revert was sent twice at once. One try was denied, since the branch lacked its commit. A merge then brought that, and the other try landed, but timed out. [That is allowed](../docs/guide/retries.md). The checker allowed it only for a client that had been killed, so it counted three violations. With the saved answer added to the record, the model found none. Now a denial is final unless a twin was still running, and otherwise the op id is resubmitted and judged. Another model reviewed that change.
+- **A. The checker's error.** A revert was sent twice at once. One try was denied, since the branch lacked its commit. A merge then brought that, and the other try landed, but timed out. [That is allowed](../../docs/guide/retries.md). The checker allowed it only for a client that had been killed, so it counted three violations. With the saved answer added to the record, the model found none. Now a denial is final unless a twin was still running, and otherwise the op id is resubmitted and judged. Another model reviewed that change.
 - **B. [Replacing six machines did not end](bugs/dials_bury_a_successor.md).** The first two such runs were ended before their last checks, since they had grown to 18 and 20 GB. **So none of the three reached the spoiling and the addition at which 811 first failed.**
 
 A separate checker, written for 0.5.0, ran twice at `e033990b`: three nodes, 50 s, seed 9033, 10 faults. It first **failed** with 44 violations, all from reverting a commit on a branch that never had it, which is now refused. With that branch forked from the commit, it passed in 18,639 calls, and caught its six planted errors.

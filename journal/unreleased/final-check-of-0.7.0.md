@@ -8,11 +8,11 @@
 
 ## The promises, and what checked each
 
-Numbers are those of [the promises](../docs/reference/promises.md), whose 1 to 6 and 9 hold all that the lab asked for but its scale.
+Numbers are those of [the promises](../../docs/reference/promises.md), whose 1 to 6 and 9 hold all that the lab asked for but its scale.
 
 | promise | checked by |
 | --- | --- |
-| 1. What is acknowledged is in the history, and survives any minority. | [The fault test](../faults/README.md), its census of the disks, and [the audit](../audit/README.md) |
+| 1. What is acknowledged is in the history, and survives any minority. | [The fault test](../../faults/README.md), its census of the disks, and [the audit](../../audit/README.md) |
 | 2. An op id gets its first answer, and is applied once. | Both |
 | 3. One value for each sample, producer and key, also after `enrich` | Both |
 | 4. Refs are linearizable, and a pin reads the same from any node. | Both |
@@ -26,7 +26,7 @@ Numbers are those of [the promises](../docs/reference/promises.md), whose 1 to 6
 | Diffs, dry runs, `history`, shards, shuffles, resumed scans and stale keys | The fault test |
 | Tokens, protection, subsets, commits' times, backups and restores | The audit |
 
-**Nothing here checked these.** Most have [other tests](../audit/README.md#what-neither-checks) or [benchmarks](../docs/reference/benchmarks.md).
+**Nothing here checked these.** Most have [other tests](../../audit/README.md#what-neither-checks) or [benchmarks](../../docs/reference/benchmarks.md).
 
 - Promise 8, that earlier releases' stores open.
 - A merge's cost, the lab's scale, and [the paths that only a busy cluster takes](faults-in-a-busy-cluster.md).
@@ -50,4 +50,4 @@ A scratch client also tried what neither load does: linked audio, `link absorb`,
 
 ## Are the checkers as strict?
 
-`audit/` has not changed since `90759417`. In `faults/`, spoilt objects are no longer excused from the first census, and contenders now restore rows, so both are stricter. One rule is looser, and rightly: a denial is not final while a twin of the request still runs, [as the manual says](../docs/guide/retries.md). That op id is now resubmitted and judged.
+`audit/` has not changed since `90759417`. In `faults/`, spoilt objects are no longer excused from the first census, and contenders now restore rows, so both are stricter. One rule is looser, and rightly: a denial is not final while a twin of the request still runs, [as the manual says](../../docs/guide/retries.md). That op id is now resubmitted and judged.

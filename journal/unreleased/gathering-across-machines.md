@@ -2,7 +2,7 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-**Problem.** Lists pay only where requests meet. A prototype gained a tenth with writers spread over 15 nodes, and a half with all of them on three. Within a node, [writers are gathered already](few-busy-fronts.md).
+**Problem.** Lists pay only where requests meet. A prototype gained a tenth with writers spread over 15 nodes, and a half with all of them on three. Within a node, [writers are gathered already](../few-busy-fronts.md).
 
 We gave lean workers a URL with only some of the nodes, which is the most that any rule could gain. `experiments/fuller_fronts.patch` fills a node's fronts to a whole core, not 0.6.
 These are cycles a second on 13 nodes of one machine with 32 cores, at `35b3bbd8`, three runs each in turn. Its host was busy in the first two. Each store had the four loads in this order, so later rows met a larger one.

@@ -51,7 +51,7 @@ Both were built with `scripts/install && .venv/bin/python -m compileall -q src`,
 - On 3 nodes, every run of 0.7.0 carried more than any of 0.6.0, but the medians differ by less than 0.6.0's range. The merge p99 was worse, and up to 257 ms.
 - One worker gained nothing.
 - The targets for server CPU were missed: 16.3 ms against 9 on 3 nodes, 5.1 against 2.1 for 100 rows, and 23.5 against 12 on 13 nodes.
-- The folder is below the 249 to 261 cycles/s [of 0.5.0](one-machine-figures-of-0.5.0.md). Those were longer runs on another day; the two were not run in turn.
+- The folder is below the 249 to 261 cycles/s [of 0.5.0](../one-machine-figures-of-0.5.0.md). Those were longer runs on another day; the two were not run in turn.
 
 ## Against the baseline
 

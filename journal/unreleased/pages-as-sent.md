@@ -16,7 +16,7 @@ Alone and in the cache they take 0.24 ms, and all the native steps together abou
 - A write that came as Arrow, as in a folder, is turned into pages first. Columns with nulls or other types stay arrays, as do writes over 4 MiB.
 - An attach gathers its values into their new order in C. The states of segments, and the rows among the index's matches, are found there too.
 
-[We once thought](light-pages.md#on-the-wire) that the front must prove each page to be the one that it would write. It need not. Digests and fingerprints hash values, and equal `content_hash`es only spare a comparison.
+[We once thought](../light-pages.md#on-the-wire) that the front must prove each page to be the one that it would write. It need not. Digests and fingerprints hash values, and equal `content_hash`es only spare a comparison.
 So any form passes, if it is cut in the usual places and is no larger than the plain one.
 
 ## What it gains by itself

@@ -11,7 +11,7 @@ Counted on 13 local nodes, with writes of 10,000 rows.
 | object | a cycle | kB each | calls each |
 | --- | --- | --- | --- |
 | a segment | 1 | 95 or 570 | 9 or 12 |
-| packs, nearly all when they stop [riding](riding-packs.md) | 1.2 | 1 | 7 |
+| packs, nearly all when they stop [riding](../riding-packs.md) | 1.2 | 1 | 7 |
 | a bundle | 0.01 | 1,600 | 12 |
 
 That is 0.73 MB on the disks, and 0.04 for bundles. At high rates the benchmark reports 1.0 MB. We take the rest for the index's files, which we did not count apart.

@@ -2,7 +2,7 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-**Problem.** [Coding](coded-objects.md) made scans of clips 1.8 to 2.8 times slower than 0.6.0's. No node has a part whole, so each byte went from a holder to a front, and then to the client. That is two links, and seven copies where three would do.
+**Problem.** [Coding](../coded-objects.md) made scans of clips 1.8 to 2.8 times slower than 0.6.0's. No node has a part whole, so each byte went from a holder to a front, and then to the client. That is two links, and seven copies where three would do.
 
 ## The design
 

@@ -2,9 +2,9 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-**Problem.** [The mover](one-mover.md) treated every object alike: it asked all machines about it, read it, coded it, decoded it twice, and had every owner read its fragment back. To add a tenth machine to nine moves under one fragment of an object's eight.
+**Problem.** [The mover](../one-mover.md) treated every object alike: it asked all machines about it, read it, coded it, decoded it twice, and had every owner read its fragment back. To add a tenth machine to nine moves under one fragment of an object's eight.
 
-**Now** a move plans from the census, in arrays. If k stays, each new owner fetches its fragment straight from a holder, and only that is read back. [The internals](../docs/internals/repair.md#relaying) have the rule.
+**Now** a move plans from the census, in arrays. If k stays, each new owner fetches its fragment straight from a holder, and only that is read back. [The internals](../../docs/internals/repair.md#relaying) have the rule.
 
 ## Why that is enough
 

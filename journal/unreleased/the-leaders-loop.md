@@ -59,7 +59,7 @@ On three nodes that shared four busy cores, at 70 small cycles a second, a rest 
 | Deciding guards in C | Not built. In a real cluster's profile it is 2% of the leader, and the simulator plants faults in that code. |
 | Fewer keys | A cycle changes 11. Of its 3.3 kB, packs are 1.1, op records 0.9, refs 0.5 and the log 0.4. Most of that repeats within a batch, so compression took it with no change to the records. |
 
-**Wrong guess:** [earlier](calls-to-the-leader.md) we dropped a gap between batches, since it slowed a lone cycle. It need not: only a crowd has to wait.
+**Wrong guess:** [earlier](../calls-to-the-leader.md) we dropped a gap between batches, since it slowed a lone cycle. It need not: only a crowd has to wait.
 
 **A trap.** Tests outran the leader's memory with 96 MiB of zeros, which now compress to nothing. They still passed, and no longer forced a snapshot. Their ballast is now random.
 

@@ -50,7 +50,7 @@ These do not depend on merges, so they have one figure.
 
 | | aim | measured | |
 | --- | --- | --- | --- |
-| Index memory for a scattered value | under 1 byte when complete, and 2 before | 0.21; 1.2 at 10% done ([not run again](values-by-address.md)). Over 2 below about 5%. | met, but for a key's start |
+| Index memory for a scattered value | under 1 byte when complete, and 2 before | 0.21; 1.2 at 10% done ([not run again](../values-by-address.md)). Over 2 below about 5%. | met, but for a key's start |
 | The main job with a quarter of the index in memory | 70% of its rate | 35, 36 and 39%, by a stand-in | **missed** |
 | A scan of 50 scattered keys, against import order | 3 times | 3.1 and 2.7, on one node | borderline |
 | `get` of 1,000 ids with 50 complete keys | 5 times as fast | 5.5 to 7.7 times, but 1.3 on a cold front ([not run again](reading-many-keys.md)) | met when warm |
@@ -76,7 +76,7 @@ From the first row to the last, `front`, `index` and `blobs` about doubled, **wh
 
 ## What changed
 
-- **Lean workers age a store.** The client's threads made 600 jobs a second at 15 ms. We guessed that 600 of them would fill the lists, but a job took 18 ms, on a busier machine: [each detach spoils every plan in flight](bugs/merges_that_bring_a_detach_land_one_at_a_time.md).
+- **Lean workers age a store.** The client's threads made 600 jobs a second at 15 ms. We guessed that 600 of them would fill the lists, but a job took 18 ms, on a busier machine: [each detach spoils every plan in flight](../bugs/merges_that_bring_a_detach_land_one_at_a_time.md).
   With `--lean`, a round's detaches and reverts go first, and a job takes 9 to 11 ms. So the history has fewer such collisions than a lab would.
 - **A revert or a removal asked the index once for each producer, in turn:** 230 to 310 calls with its replans. It now asks for 128 at once. One logged revert then made 23 calls, but others still made 250 to 320, and we did not find why. It was not timed alone.
 

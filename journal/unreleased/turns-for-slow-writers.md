@@ -19,7 +19,7 @@
 
 **We guessed wrong.** Each of the first five is needed by some scene, so none went. Reservations and notices prevent starvation. Deputies and errands bound what that costs the others.
 
-The last two give nobody a turn. They [make a resubmission join](joining-resubmissions.md) the attempt that runs. With the lease that keeps an epoch open, they were three objects that called each other back, and cost each operation a timer and a timeout.
+The last two give nobody a turn. They [make a resubmission join](../joining-resubmissions.md) the attempt that runs. With the lease that keeps an epoch open, they were three objects that called each other back, and cost each operation a timer and a timeout.
 They are now one table of the running operations, with one timer for all, in `engine/coordination/joining.py`.
 
 **Not built.** The review proposed that the queue's owner plan after two stale plans. That is the deputy under another name, and a folder's queue has no owner. Errands could replace deputies only for requests of up to 4 MiB, since they travel through the refs.

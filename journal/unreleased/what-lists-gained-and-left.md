@@ -2,7 +2,7 @@
 
 > **Not released.** This is about the work in `experiments/unreleased.patch`, and names its files.
 
-This follows [the account of coding and age](what-coding-and-age-left.md). Each change's own gain is in its entry, and [separate machines](coding-on-separate-machines.md) have theirs.
+This follows [the account of coding and age](../what-coding-and-age-left.md). Each change's own gain is in its entry, and [separate machines](coding-on-separate-machines.md) have theirs.
 
 ## The main job
 
