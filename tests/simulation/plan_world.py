@@ -8,8 +8,10 @@ import asyncio
 import random
 from collections import Counter
 from contextlib import contextmanager
+from functools import reduce
 from http import HTTPStatus
 from itertools import pairwise
+from operator import xor
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -26,7 +28,7 @@ from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.service import wire
 from hedgerow.service.ranges import PLAN, ReadRanges, holders_of
-from hedgerow.storage.coding import pieces
+from hedgerow.storage.coding import codec, pieces
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import object_name
 
@@ -125,6 +127,7 @@ class Site:
         self.skipped_seconds = 0
         """How far the fronts' wall clocks have been put forward."""
         self.has_damage = False
+        self._summands = {}
         self.nodes = nodes.Nodes([], None)
         reader = holders.PlanReader(self.nodes)
         for setting in [
@@ -214,7 +217,8 @@ class Site:
         end = wire.message_end(memoryview(body))
         left_out = {it.at for it in wire.decode(body[:end], ReadRanges.answer)[0]}
         self.counts["misdirected"] += len(left_out)
-        for at, (grant, offset, length, _) in enumerate(request.each()):
+        for at, ask in enumerate(request.each()):
+            grant, offset, length, *_ = ask
             chunk, made_at = self.grants.get((token, grant), (None, 0))
             if not chunk or not chunk.offset <= offset <= chunk.offset + chunk.size - length:
                 raise Broken("a holder served a range that was not granted to this token")
@@ -222,9 +226,29 @@ class Site:
                 raise Broken("a holder served a grant that had expired")
             if at not in left_out:
                 given, end = body[end : end + length], end + length
-                if not self.has_damage and given != self.bytes_of(Chunk(chunk.name, offset, length)):
+                if ask.among:
+                    given = self._summed(chunk.name, ask, given)
+                if (
+                    given
+                    and not self.has_damage
+                    and given != self.bytes_of(Chunk(chunk.name, offset, length))
+                ):
                     raise Broken("a holder served other bytes than those granted, though no disk is damaged")
         return body
+
+    def _summed(self, name, ask, given):
+        """The range, once all its summands have been served. None may show the bytes that it was made from."""
+        self.counts["summands"] += 1
+        numbers = tuple(n for n in range(64) if ask.among >> n & 1)
+        cut = pieces.Cut(len(self.parts[name]), len(numbers))
+        wanted, start = divmod(ask.offset, cut.piece_bytes)
+        [fragment] = cut.encode(self.parts[name], [ask.number])
+        columns = bytes(fragment[start : start + ask.length]).ljust(ask.length, b"\0")
+        if ask.length >= 8 and given == codec.term(numbers, wanted, ask.number, columns):
+            raise Broken("a summand came bare, and so gives away bytes that were not granted")
+        served = self._summands.setdefault((name, ask.offset, ask.length, numbers), {})
+        served[ask.number] = int.from_bytes(given)
+        return len(served) == len(numbers) and reduce(xor, served.values()).to_bytes(ask.length)
 
     def _admit(self, token):
         if token in self.revoked:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 import pyarrow as pa
@@ -15,6 +16,7 @@ from hedgerow.cluster.front import ranges
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.messages import Take
 from hedgerow.service.ranges import ASK, PLAN, TERMS
+from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.object_logs import bodies
 from hedgerow.storage.objects import epoch_of
 
@@ -88,11 +90,19 @@ class Readers:
         ]:
             self.ask(self.random.choice(list(self.site.nodes.all.values())), *asked)
 
-    def ask(self, node, token, grant, offset, size):
+    def ask_for_any_summands(self):
+        """Every holder is asked for each, whether or not the fragments can give the range."""
+        (token, grant), ((name, offset, size), _) = self.random.choice(list(self.site.grants.items()))
+        piece = Cut(len(self.site.parts[name]), self.random.choice([1, 2, 2, 2, 3])).piece_bytes
+        numbers = self.random.sample(range(5), self.random.choice([1, 2, 2, 2, 3]))
+        for node, number in product(self.site.nodes.all.values(), {*numbers, 0}):
+            self.ask(node, token, grant, offset, size, (piece, sum(1 << n for n in numbers), number))
+
+    def ask(self, node, token, grant, offset, size, rest=(0, 0, 0)):
         rooms, deadline = [memoryview(bytearray(size))], self.world.loop.now + DEADLINE_SECONDS
         with suppress(Unauthorized, Unavailable, OSError):
             self.site.run(
-                RangeConnection(node).read(token, ASK.pack(grant, offset, size, 0), rooms, deadline)
+                RangeConnection(node).read(token, ASK.pack(grant, offset, size, *rest), rooms, deadline)
             )
 
 
@@ -249,7 +259,29 @@ def test_plans_need_no_front_while_two_holders_are_gone(seed):
         site.run(dead.crash())
         paused.paused_until = site.world.loop.now + 60
         counts = readers.read_all()
-        assert counts["done"] == 1 and counts["relayed"]
+        assert counts["done"] == 1 and counts["summands"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_dead_holders_ranges_are_summed_or_else_decoded_by_one_that_lives(seed, monkeypatch):
+    with five_nodes(seed) as site:
+        readers = Readers(site)
+        readers.read_all()
+        site.run(readers.random.choice(list(site.fronts)).crash())
+        summed = readers.read_all()
+        monkeypatch.setattr(ranges, "_summand", lambda *_: None)
+        decoded = readers.read_all()
+        assert summed["done"] == decoded["done"] == 1 and summed["summands"] and not decoded["summands"]
+        assert not summed["relayed"] and decoded["relayed"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_any_summands_that_are_served_give_just_the_granted_range(seed):
+    with five_nodes(seed) as site:
+        (readers := Readers(site)).read_all()
+        for _ in range(100):
+            readers.ask_for_any_summands()
+        assert site.counts["summands"] and site.counts["misdirected"]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -265,7 +297,7 @@ def test_a_paused_holder_is_left_before_it_counts_as_failed_and_is_asked_again_o
         paused = readers.random.choice(list(site.fronts))
         paused.paused_until = site.world.loop.now + 5
         counts = readers.read_all()
-        assert counts["done"] == 1 and counts["relayed"] and set(left) == {paused.node.host}
+        assert counts["done"] == 1 and counts["summands"] and set(left) == {paused.node.host}
         readers.wait(6)
         assert readers.read_all() == {"done": 1}
 
@@ -290,6 +322,7 @@ def filled_without_headers(wanted, waits, fill=bodies._fill):
 PLANTED = {
     "no checksums": (damage, "wrong bytes", holders, "xxh3_64_intdigest", lambda _: AnyChecksum()),
     "no bounds": (outages, "not granted", ranges.Seals, "opened", opened_without_bounds),
+    "no pads": (outages, "came bare", ranges.Seals, "padded", lambda _, summand, data: data),
     "no expiry": (outages, "expired", ranges.Seals, "opened", opened_for_ever),
     "places outlive their log": (collections, "other bytes", bodies, "_fill", filled_without_headers),
 }

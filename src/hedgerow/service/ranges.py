@@ -2,6 +2,9 @@
 
 A front answers a read with a *read plan* in the place of those payloads: the column `PLAN`, which has a record for each
 chunk. The client then asks each holder for its ranges, and checks every chunk.
+
+For a range whose holder is down, it asks k others for their *summands*, and takes the XOR. A summand is made from other
+clips' bytes, so it comes under pads that only the nodes can make, and that cancel in that sum alone.
 """
 
 import struct
@@ -30,11 +33,9 @@ _SIZE_IN_TERMS = slice(28, 32)
 SEAL_BYTES = 16
 GRANT_BYTES = TERMS.size + SEAL_BYTES
 """A *grant* is the terms and then their seal, which holds for one token."""
-ASK = struct.Struct(f"<{GRANT_BYTES}sIII")
-"""A grant, the offset and length of a range in its chunk's object, and the piece size by which the holder was chosen.
-
-A piece size of 0 asks for the range whoever has it.
-"""
+ASK = struct.Struct(f"<{GRANT_BYTES}sIIIQB")
+MOST_NUMBERS = 64
+"""Fragments with higher numbers give no summands."""
 MOST_BYTES = 16 << 20
 """Of the ranges of one request."""
 
@@ -70,8 +71,25 @@ def planned_bytes(planned: pa.Table) -> I64:
     return found
 
 
+class Ask(NamedTuple):
+    """For a range in the object of the grant's chunk. `ASK` packs it."""
+
+    grant: bytes
+    offset: int
+    length: int
+    piece_bytes: int
+    """That by which the holder was chosen. 0 asks for the range whoever has it."""
+    among: int = 0
+    """If it asks for a summand, a bit for each of the k fragments that give one."""
+    number: int = 0
+    """Which of those."""
+
+
 class Misdirected(NamedTuple):
-    """An ask that was left out, since its object is cut otherwise than the client took it to be."""
+    """An ask that was left out, since its object is cut otherwise than the client took it to be.
+
+    With a k of 0, the holder cannot give that summand.
+    """
 
     at: int
     size_bytes: int
@@ -85,9 +103,10 @@ class ReadRanges(Request[list[Misdirected]], frozen=True):
     cost = Cost("scan", NAMES_BYTES)
     asks: bytes
 
-    def each(self) -> Iterator[tuple[bytes, int, int, int]]:
-        return ASK.iter_unpack(memoryview(self.asks)[: len(self.asks) - len(self.asks) % ASK.size])
+    def each(self) -> Iterator[Ask]:
+        whole = memoryview(self.asks)[: len(self.asks) - len(self.asks) % ASK.size]
+        return map(Ask._make, ASK.iter_unpack(whole))
 
     @property
     def answer_bytes(self) -> int:
-        return min(sum(ask[2] for ask in self.each()), MOST_BYTES)
+        return min(sum(ask.length for ask in self.each()), MOST_BYTES)

@@ -30,6 +30,10 @@ def test_a_chunk_is_divided_where_its_pieces_end():
     assert divided(60, 100, cut=Cut(256, 2)) == [(60, 68, 0), (128, 32, 1)]
 
 
+def test_a_range_is_asked_of_k_others_if_so_many_are_up():
+    assert divided(5, 10, down={0, 2}) == [(5, 10, 1), (5, 10, 3), (5, 10, 4)]
+
+
 def test_the_range_of_a_holder_that_is_down_goes_to_another():
     assert divided(5, 10, down={0, 1, 2, 4}) == [(5, 10, 3)]
     assert divided(5, 10, down=range(5)) is None

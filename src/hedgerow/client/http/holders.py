@@ -1,6 +1,7 @@
 """Carries out a read plan: asks all the holders of its chunks at once, and checks each chunk.
 
-A range whose holder is down goes to another, which decodes it. Whatever else goes wrong is left to a front.
+A range whose holder is down is summed from k others' summands. Failing that it goes to one of them, which decodes it.
+Whatever else goes wrong is left to a front.
 """
 
 import asyncio
@@ -8,11 +9,12 @@ import os
 import random
 import threading
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from functools import cache, partial
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
+import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest
 
@@ -22,7 +24,7 @@ from hedgerow.client.http.range_connection import Late, RangeConnection
 from hedgerow.client.http.rooms import Rooms
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import payloads
-from hedgerow.service.ranges import ASK, PLAN, TERMS, Holders, holders_of
+from hedgerow.service.ranges import ASK, MOST_NUMBERS, PLAN, TERMS, Holders, holders_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 
 _REQUEST_BYTES = 4 << 20
@@ -52,6 +54,8 @@ class _Wanted(NamedTuple):
 class _Ask(NamedTuple):
     wanted: _Wanted
     packed: bytes
+    room: memoryview | None
+    """That of the range, or None for a summand after the first."""
 
 
 class _Line:
@@ -115,24 +119,51 @@ class PlanReader:
             self._tidy()
         known = [self._nodes.all.get(parse_address(it)) for it in holders.addresses]
         refused: set[Node] = set()
+        unsummed: set[bytes] = set()
+        """The objects of which a holder could not give its summand."""
         for turn in range(_ROUNDS):
             usable = [it if it and not it.is_down and it not in refused else None for it in known]
-            if not (shares := self._divide(wanted, usable, holders.k, is_last=turn == _ROUNDS - 1)):
+            if not (shares := self._divide(wanted, usable, holders.k, turn == _ROUNDS - 1, unsummed)):
                 return False
-            asking = [self._ask(node, asks, token, deadline, refused) for node, asks in _requests(shares)]
-            lefts = await asyncio.gather(*asking)
+            added = self._give_rooms(shares)
+            lefts = await asyncio.gather(
+                *(
+                    self._ask(node, asks, token, deadline, refused, unsummed)
+                    for node, asks in _requests(shares)
+                )
+            )
             if None in lefts:
                 return False
-            if not (wanted := [each for left in lefts for each in left or ()]):
+            left = {id(each): each for some in lefts for each in some or ()}
+            for each, room in added:
+                if id(each) not in left:
+                    np.bitwise_xor(total := np.asarray(each.room), room, out=total)
+            if not (wanted := list(left.values())):
                 return True
         return False
+
+    def _give_rooms(self, shares: dict[Node, list[_Ask]]) -> list[tuple[_Wanted, memoryview]]:
+        """Returns those that it gave, which are to be added to their ranges."""
+        roomless = [(asks, at) for asks in shares.values() for at, ask in enumerate(asks) if ask.room is None]
+        spare, given = self._rooms.take(sum(len(asks[at].wanted.room) for asks, at in roomless)), []
+        for asks, at in roomless:
+            wanted, packed, _ = asks[at]
+            room, spare = spare[: len(wanted.room)], spare[len(wanted.room) :]
+            asks[at] = _Ask(wanted, packed, room)
+            given.append((wanted, room))
+        return given
 
     def _tidy(self) -> None:
         self._rooms.drop_unused()
         asyncio.get_running_loop().call_later(_TIDY_SECONDS, self._tidy)
 
     def _divide(
-        self, wanted: list[_Wanted], usable: list[Node | None], k: int, is_last: bool
+        self,
+        wanted: list[_Wanted],
+        usable: list[Node | None],
+        k: int,
+        is_last: bool,
+        unsummed: Container[bytes] = (),
     ) -> dict[Node, list[_Ask]] | None:
         """Each holder's ranges, or None if no holder of some object can be reached."""
         shares: dict[Node, list[_Ask]] = defaultdict(list)
@@ -145,19 +176,31 @@ class PlanReader:
                 number, start = divmod(offset, piece) if cut.k > 1 else (0, 0)
                 size = piece - start if cut.k > 1 else len(room)
                 part, room = room[:size], room[size:]
+                each = _Wanted(name, grant, row, offset, part)
+                terms = grant, offset, len(part), 0 if is_last or cut.k == 1 else piece
+                offset += len(part)
                 if not (node := usable[row[number]] if number < min(cut.k, len(row)) > 1 else None):
+                    may_sum = terms[-1] and number < cut.k and name not in unsummed
+                    if may_sum and (summands := _summands(each, terms, usable, cut.k, luck)):
+                        for giver, ask in summands:
+                            shares[giver].append(ask)
+                        continue
                     # Each has a fragment to decode from. The first three have any whole copy.
                     others = [it for at in row[: 3 if cut.k == 1 else None] if (it := usable[at])]
                     if not (others := others or [it for at in row if (it := usable[at])]):
                         return None
                     node = others[luck % len(others)]
-                packed = ASK.pack(grant, offset, len(part), 0 if is_last or cut.k == 1 else piece)
-                shares[node].append(_Ask(_Wanted(name, grant, row, offset, part), packed))
-                offset += len(part)
+                shares[node].append(_Ask(each, ASK.pack(*terms, 0, 0), part))
         return shares
 
     async def _ask(
-        self, node: Node, asks: list[_Ask], token: str, deadline: float, refused: set[Node]
+        self,
+        node: Node,
+        asks: list[_Ask],
+        token: str,
+        deadline: float,
+        refused: set[Node],
+        unsummed: set[bytes],
     ) -> list[_Wanted] | None:
         """Returns what must be asked again, or None if only a front can help."""
         line, wanted = self._lines[node], [ask.wanted for ask in asks]
@@ -167,7 +210,10 @@ class PlanReader:
             line.idle = [it for it in line.idle if it.is_open]
             connection = line.idle.pop() if line.idle else RangeConnection(node)
             packed = b"".join([ask.packed for ask in asks])
-            rooms, began = [it.room for it in wanted], (clock := asyncio.get_running_loop().time)()
+            rooms, began = (
+                [cast(memoryview, it.room) for it in asks],
+                (clock := asyncio.get_running_loop().time)(),
+            )
             try:
                 misdirected = await connection.read(
                     token, packed, rooms, deadline, partial(self._is_late, node, began)
@@ -190,7 +236,8 @@ class PlanReader:
         self._usual_seconds = seconds if usual == inf else usual + _USUAL_WEIGHT * (seconds - usual)
         if len(self._cuts) > _CUTS_KNOWN:
             self._cuts.clear()
-        self._cuts.update((wanted[at].name, Cut(size_bytes, k)) for at, size_bytes, k in misdirected)
+        self._cuts.update((wanted[at].name, Cut(size_bytes, k)) for at, size_bytes, k in misdirected if k)
+        unsummed.update(wanted[at].name for at, _, k in misdirected if not k)
         return [wanted[each.at] for each in misdirected]
 
     def _is_late(self, node: Node, began: float, silent_seconds: float) -> bool:
@@ -201,6 +248,21 @@ class PlanReader:
             and self._answered_at > began > self._left_at + _LEAVING_SECONDS
             and not node.is_crowded
         )
+
+
+def _summands(
+    wanted: _Wanted, terms: tuple[bytes, int, int, int], usable: list[Node | None], k: int, luck: int
+) -> list[tuple[Node, _Ask]]:
+    """An ask for each of k living holders, or none if fewer live. `terms` are the first four of each."""
+    living = [(number, node) for number, at in enumerate(wanted.row[:MOST_NUMBERS]) if (node := usable[at])]
+    if len(living) < k:
+        return []
+    chosen = (2 * living)[luck % len(living) :][:k]
+    among = sum(1 << number for number, _ in chosen)
+    return [
+        (node, _Ask(wanted, ASK.pack(*terms, among, number), None if at else wanted.room))
+        for at, (number, node) in enumerate(chosen)
+    ]
 
 
 def _requests(shares: dict[Node, list[_Ask]]) -> Iterator[tuple[Node, list[_Ask]]]:

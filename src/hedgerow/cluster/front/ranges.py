@@ -9,11 +9,13 @@ import time
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from hedgerow.api.timeouts import HUNG_READ_SECONDS
 from hedgerow.cluster.map.live import LiveMap
@@ -26,13 +28,16 @@ from hedgerow.service import wire
 from hedgerow.service.ranges import (
     HOLDERS,
     MOST_BYTES,
+    MOST_NUMBERS,
     PLAN,
     SEAL_BYTES,
     TERMS,
+    Ask,
     Holders,
     Misdirected,
     ReadRanges,
 )
+from hedgerow.storage.coding import codec
 from hedgerow.storage.coding.keys import Held
 from hedgerow.storage.coding.pieces import FULL_BYTES
 from hedgerow.storage.gathering import get_many
@@ -43,12 +48,26 @@ from hedgerow.util.tasks import Cache
 GRANT_SECONDS = 120
 """By each node's own clock. If they differ by more, clients read through a front, which costs only time."""
 _BODIES_KNOWN = 50_000
+_FROM_ZERO = modes.CTR(bytes(16))
+
+
+class _Summand(NamedTuple):
+    """The same columns of k fragments give a range of the `wanted` piece. This is what one of them adds."""
+
+    name: str
+    numbers: tuple[int, ...]
+    wanted: int
+    number: int
+    start: int
+    """The first column."""
+    room: memoryview
 
 
 class Seals:
     def __init__(self, secret: str) -> None:
         self._secret = secret
         self._key = lru_cache(256)(self._derive)
+        self._pad_key = blake3(secret.encode(), derive_key_context="hedgerow summands' pads").digest()
 
     def grant(self, token: str, name: bytes, offset: int, size: int, until: int) -> bytes:
         terms = TERMS.pack(name, offset, size, until)
@@ -64,6 +83,15 @@ class Seals:
         if now > until:
             raise Unauthorized("a range's seal has expired")
         return str(name.hex())
+
+    def padded(self, summand: _Summand, data: Bytes) -> Bytes:
+        """Each of the k shares a pad with the one before it and the one after. No other sum has those pads."""
+        name, numbers, wanted, number, start, _ = summand
+        for pad in range(max((at := numbers.index(number)) - 1, 0), min(at + 1, len(numbers) - 1)):
+            use = msgspec.msgpack.encode((name, numbers, wanted, start, len(data), pad))
+            cipher = Cipher(algorithms.AES(blake3(use, key=self._pad_key).digest()), _FROM_ZERO)
+            data = cipher.encryptor().update(data)
+        return data
 
     def _derive(self, token: str) -> bytes:
         return blake3(f"{self._secret}\t{token}".encode(), derive_key_context="hedgerow read plans").digest()
@@ -113,29 +141,40 @@ class RangeServer:
 
     async def serve(self, objects: Objects, token: str, request: ReadRanges) -> list[Bytes]:
         now, opened = time.time(), self._seals.opened
-        asks = [
-            (opened(token, grant, offset, length, now), offset, length, piece_bytes)
-            for grant, offset, length, piece_bytes in request.each()
-        ]
-        if (size_bytes := sum(ask[2] for ask in asks)) > MOST_BYTES:
+        asks = [(opened(token, it.grant, it.offset, it.length, now), it) for it in request.each()]
+        if (size_bytes := sum(ask.length for _, ask in asks)) > MOST_BYTES:
             raise InvalidInput(f"the ranges of a request may have {MOST_BYTES:,} bytes, not {size_bytes:,}")
-        bodies = await self._located({ask[0] for ask in asks})
+        bodies = await self._located({name for name, _ in asks})
         room, end = np.empty(size_bytes, np.uint8).data, 0  # Arrow's pool would fault it in each time.
         misdirected, own, own_names, others = [], [], [], []
-        for at, (name, offset, length, piece_bytes) in enumerate(asks):
-            body = bodies.get(name)
-            if body and body.start <= offset <= body.stop - length:
-                own.append(Range(body, offset, room[end : end + length]))
+        summands: dict[int, _Summand] = {}
+        """By their indexes in `own`."""
+        for at, (name, ask) in enumerate(asks):
+            body, offset, to = bodies.get(name), ask.offset, room[end : end + ask.length]
+            if body and not ask.among and body.start <= offset <= body.stop - ask.length:
+                own.append(Range(body, offset, to))
                 own_names.append(name)
-            elif body and piece_bytes not in (0, body.cut.piece_bytes):
+            elif body and ask.piece_bytes not in (0, body.cut.piece_bytes):
                 misdirected.append(Misdirected(at, *body.cut))
                 continue
+            elif not ask.among:
+                others.append((name, offset, to))
+            elif body and (summand := _summand(name, ask, body, to)):
+                summands[len(own)] = summand
+                own.append(_columns(body, summand))
+                own_names.append(name)
             else:
-                others.append((name, offset, room[end : end + length]))
-            end += length
-        for at in await self._read(own):
+                misdirected.append(Misdirected(at, 0, 0))
+                continue
+            end += ask.length
+        for at in (unread := await self._read(own)):
             self._bodies().discard(own_names[at])
             others.append((own_names[at], own[at].offset, own[at].room))
+        if summands.keys() & unread:
+            raise Unavailable(f"{self._live.me.name} cannot read a fragment that it had")
+        for summand in summands.values():
+            _, numbers, wanted, number, _, to = summand
+            to[:] = self._seals.padded(summand, codec.term(numbers, wanted, number, to))
         if others:
             spans = [
                 (name, Span(offset, len(to), _is_left_to_the_client, FULL_BYTES))
@@ -172,6 +211,29 @@ class RangeServer:
                 async with asyncio.timeout(HUNG_READ_SECONDS):
                     return [left[at] for at in await self._disk.fill([ranges[at] for at in left])]
         return left
+
+
+def _summand(name: str, ask: Ask, body: Body, room: memoryview) -> _Summand | None:
+    """None unless this body is the fragment that is asked for, and the k summands would give just the range."""
+    cut, numbers = body.cut, _numbers(ask.among)
+    if cut.k == 1 or cut.k != len(numbers) or ask.piece_bytes != (piece := cut.piece_bytes):
+        return None
+    wanted, start = divmod(ask.offset, piece)
+    is_own = ask.number == body.start // piece and ask.number in numbers
+    is_one_piece = wanted < cut.k and wanted not in numbers and start + ask.length <= piece
+    return _Summand(name, numbers, wanted, ask.number, start, room) if is_own and is_one_piece else None
+
+
+@lru_cache(1024)
+def _numbers(among: int) -> tuple[int, ...]:
+    return tuple(number for number in range(MOST_NUMBERS) if among >> number & 1)
+
+
+def _columns(body: Body, summand: _Summand) -> Range:
+    """What to read into the summand's room. The code takes a short piece to end in zeros, which this puts there."""
+    room, stored = summand.room, max(body.cut.body_bytes(summand.number) - summand.start, 0)
+    room[stored:] = bytes(len(room[stored:]))
+    return Range(body, body.start + summand.start, room[:stored])
 
 
 def _is_left_to_the_client(_: Bytes) -> bool:

@@ -41,9 +41,23 @@ def parity(pieces: Sequence[Bytes], count: int) -> list[memoryview]:
     return _multiply(_recipe(tuple(range(k)), tuple(range(k, k + count))), count, pieces)
 
 
+def term(held: tuple[int, ...], wanted: int, number: int, body: Bytes) -> memoryview:
+    """What one of k `held` numbers adds to the `wanted` one, which is the XOR of their k terms."""
+    return _multiply(_factor(held, wanted, number), 1, [body])[0]
+
+
+@lru_cache(1024)
+def _factor(held: tuple[int, ...], wanted: int, number: int) -> bytes:
+    return _tables(bytes([_matrix(held, (wanted,))[held.index(number)]]), 1)
+
+
 @lru_cache(1024)
 def _recipe(held: tuple[int, ...], wanted: tuple[int, ...]) -> bytes:
-    """The tables of the matrix that takes the one to the other."""
+    return _tables(_matrix(held, wanted), len(held))
+
+
+def _matrix(held: tuple[int, ...], wanted: tuple[int, ...]) -> bytes:
+    """That which takes the one to the other."""
     k = len(held)
     code, inverse = ctypes.create_string_buffer(NUMBERS * k), ctypes.create_string_buffer(k * k)
     _isal().gf_gen_cauchy1_matrix(code, NUMBERS, k)
@@ -52,7 +66,7 @@ def _recipe(held: tuple[int, ...], wanted: tuple[int, ...]) -> bytes:
     if _isal().gf_invert_matrix(square, inverse, k):
         raise ArithmeticError(f"the numbers {held} do not decode")
     from_pieces = _tables(b"".join(rows[number] for number in wanted), k)
-    return _tables(b"".join(_multiply(from_pieces, len(wanted), _rows(inverse.raw, k))), k)
+    return b"".join(_multiply(from_pieces, len(wanted), _rows(inverse.raw, k)))
 
 
 def _rows(matrix: bytes, k: int) -> list[bytes]:
