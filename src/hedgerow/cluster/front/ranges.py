@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 from blake3 import blake3
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hedgerow.api.timeouts import HUNG_READ_SECONDS
 from hedgerow.cluster.map.live import LiveMap
@@ -48,7 +48,7 @@ from hedgerow.util.tasks import Cache
 GRANT_SECONDS = 120
 """By each node's own clock. If they differ by more, clients read through a front, which costs only time."""
 _BODIES_KNOWN = 50_000
-_FROM_ZERO = modes.CTR(bytes(16))
+_NONCE = bytes(12)
 
 
 class _Summand(NamedTuple):
@@ -89,8 +89,9 @@ class Seals:
         name, numbers, wanted, number, start, _ = summand
         for pad in range(max((at := numbers.index(number)) - 1, 0), min(at + 1, len(numbers) - 1)):
             use = msgspec.msgpack.encode((name, numbers, wanted, start, len(data), pad))
-            cipher = Cipher(algorithms.AES(blake3(use, key=self._pad_key).digest()), _FROM_ZERO)
-            data = cipher.encryptor().update(data)
+            # Without its tag, GCM is an XOR with the key's stream, and OpenSSL's is quicker than its CTR.
+            cipher = AESGCM(blake3(use, key=self._pad_key).digest())
+            data = memoryview(cipher.encrypt(_NONCE, data, None))[: len(data)]
         return data
 
     def _derive(self, token: str) -> bytes:
