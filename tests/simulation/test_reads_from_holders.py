@@ -16,6 +16,7 @@ from hedgerow.cluster.front import ranges
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.messages import Take
 from hedgerow.service.ranges import ASK, PLAN, TERMS
+from hedgerow.storage.coding.keys import Held, held_of
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.object_logs import bodies
 from hedgerow.storage.objects import epoch_of
@@ -39,6 +40,11 @@ class Readers:
     def stored(self):
         site, names = self.site, self.world.published
         return [at for at in range(len(site.clips)) if all(it.name in names for it in site.chunks(at))]
+
+    def holder_of_a_piece(self):
+        """Nobody would miss one that has only parity and whole copies."""
+        first = [it for it in self.site.fronts if Held(2, 0) in map(held_of, it.held_keys())]
+        return self.random.choice(first)
 
     def send(self, client, positions, is_ahead=False):
         request = Take("commit", ["payload"], is_ahead=is_ahead)
@@ -267,7 +273,7 @@ def test_a_dead_holders_ranges_are_summed_or_else_decoded_by_one_that_lives(seed
     with five_nodes(seed) as site:
         readers = Readers(site)
         readers.read_all()
-        site.run(readers.random.choice(list(site.fronts)).crash())
+        site.run(readers.holder_of_a_piece().crash())
         summed = readers.read_all()
         monkeypatch.setattr(ranges, "_summand", lambda *_: None)
         decoded = readers.read_all()
@@ -294,7 +300,7 @@ def test_a_paused_holder_is_left_before_it_counts_as_failed_and_is_asked_again_o
         monkeypatch.setattr(site.nodes, "note_failure", lambda *_: left.append("failed"))
         doubt = site.nodes.doubt
         monkeypatch.setattr(site.nodes, "doubt", lambda node: left.append(node.address[0]) or doubt(node))
-        paused = readers.random.choice(list(site.fronts))
+        paused = readers.holder_of_a_piece()
         paused.paused_until = site.world.loop.now + 5
         counts = readers.read_all()
         assert counts["done"] == 1 and counts["summands"] and set(left) == {paused.node.host}

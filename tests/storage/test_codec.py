@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pyeclib.ec_iface import ECDriver
 
-from hedgerow.storage.coding.codec import compute
+from hedgerow.storage.coding.codec import compute, term
 
 
 def coded(k, count, size, seed=0):
@@ -91,3 +91,15 @@ def test_threads_do_not_disturb_each_other():
 def test_what_would_read_out_of_bounds_is_refused(held, wanted):
     with pytest.raises(ValueError):
         compute(held, wanted)
+
+
+@pytest.mark.parametrize("length", [1, 63, 1000])
+@pytest.mark.parametrize("k", [2, 3, 5])
+def test_the_terms_of_any_k_add_up_to_a_piece(k, length):
+    pieces = {number: random.Random(number).randbytes(length) for number in range(k)}
+    bodies = compute(pieces, range(k + 3))
+    for held, wanted in itertools.product(itertools.combinations(range(k + 3), k), range(k)):
+        total = 0
+        for number in held:
+            total ^= int.from_bytes(term(held, wanted, number, bodies[number]))
+        assert total.to_bytes(length) == pieces[wanted]
