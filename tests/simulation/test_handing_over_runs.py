@@ -48,7 +48,7 @@ class Cluster:
             raise Unavailable("it stopped before it answered")
         return answer
 
-    async def first(self, nodes, role, method, body):
+    async def first(self, nodes, role, method, body, hedge_after):
         for node in nodes:
             with suppress(Unavailable):
                 return await self.call(node, role, method, body)
