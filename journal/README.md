@@ -267,6 +267,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [fixes-from-unreleased-work](fixes-from-unreleased-work.md) | The fixes of the unreleased work that 0.8.0 lacked. | Record |
 | [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
 | [rulings-on-checks-of-090](rulings-on-checks-of-090.md) | Whether the changed checks are as strict, and what broke in the rules for words, copies and time. | Record |
+| [breaking-the-newest-rules](breaking-the-newest-rules.md) | What broke in the rules for sources, times, text and founding, and in the newest features. | Record |
 | [recorded-check-of-090](recorded-check-of-090.md) | Crowds under faults, aimed at rounds and the stored index, judged against the promises. | Record |
 | [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
 | [checks-of-the-080-release](checks-of-the-080-release.md) | Installs from a wheel and from git, and the examples of 0.7.0's manual. | Record |
