@@ -39,7 +39,8 @@ from hedgerow.errors import (
 from hedgerow.util import forks, threads  # noqa: F401
 
 if TYPE_CHECKING:
-    from hedgerow.api.outcomes import Change, Checked, Collected, Commit, Copied, Finding, Origin, RefInfo
+    from hedgerow.api.differences import Change, Origin
+    from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Finding, RefInfo
     from hedgerow.api.report import EnrichmentReport
     from hedgerow.client.reading.changes import Review
     from hedgerow.client.snapshot import Snapshot
@@ -51,7 +52,7 @@ else:
         **dict.fromkeys(("Branch", "Store", "accept_refs", "connect", "restore"), "client.store"),
         **dict.fromkeys(("Checked", "Collected", "Commit", "Copied", "Finding", "RefInfo"), "api.outcomes"),
         "EnrichmentReport": "api.report",
-        **dict.fromkeys(("Change", "Origin"), "api.outcomes"),
+        **dict.fromkeys(("Change", "Origin"), "api.differences"),
         "Review": "client.reading.changes",
         "RunInfo": "client.pickles",
         "_unpickled": "client.session",

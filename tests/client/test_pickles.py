@@ -116,3 +116,16 @@ def test_an_older_form_is_refused(old, name, kind):
     pytest.importorskip("torch")
     with pytest.raises(hedgerow.InvalidInput, match=f"this {kind} was pickled .* again from its pin"):
         old[1](name)
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [
+        ("differences", "Change"),
+        ("differences", "Origin"),
+        ("outcomes", "Commit"),
+        ("report", "EnrichmentReport"),
+    ],
+)
+def test_an_answer_is_found_under_the_module_that_pickles_of_040_name(module, name):
+    assert pickle.loads(f"chedgerow.api.{module}\n{name}\n.".encode()) is getattr(hedgerow, name)

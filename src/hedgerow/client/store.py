@@ -13,18 +13,8 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.api import limits
-from hedgerow.api.outcomes import (
-    Checked,
-    Collected,
-    Commit,
-    Copied,
-    Failure,
-    MergePolicy,
-    Origin,
-    RefInfo,
-    RefKind,
-    RefOutcome,
-)
+from hedgerow.api.differences import MergePolicy, Origin
+from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.api.request import Request
 from hedgerow.client import keyring, lineage

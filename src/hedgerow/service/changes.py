@@ -2,7 +2,8 @@
 
 import msgspec
 
-from hedgerow.api.outcomes import Failure, MergePolicy, Merging, Origin, Part
+from hedgerow.api.differences import MergePolicy, Merging, Origin, Part
+from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost, Request
 from hedgerow.format.change import Counts
 

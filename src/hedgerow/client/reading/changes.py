@@ -9,8 +9,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow import values
+from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Change, Merging, Origin, Part
 from hedgerow.api.limits import key_column
-from hedgerow.api.outcomes import DIFF_SCHEMA, MAX_CELLS, Change, Merging, Origin, Part
 from hedgerow.client.reading import failing
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session

@@ -11,7 +11,7 @@ import msgspec
 from blake3 import blake3
 
 from hedgerow.api.access import Permit
-from hedgerow.api.outcomes import Merging
+from hedgerow.api.differences import Merging
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.version import Version

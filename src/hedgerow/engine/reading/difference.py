@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.api.limits import is_key_column
-from hedgerow.api.outcomes import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import comparing, layouts

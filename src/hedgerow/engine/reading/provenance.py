@@ -8,7 +8,8 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.outcomes import Commit, Origin, State
+from hedgerow.api.differences import Origin, State
+from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions, staleness, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors

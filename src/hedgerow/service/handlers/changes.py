@@ -3,7 +3,8 @@
 import pyarrow as pa
 
 from hedgerow.api import limits
-from hedgerow.api.outcomes import Failure, Merging, Origin, Part
+from hedgerow.api.differences import Merging, Origin, Part
+from hedgerow.api.outcomes import Failure
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.merging.rehearsal import Rehearsal, rehearse

@@ -5,7 +5,8 @@ from typing import Any, Protocol
 
 import pyarrow as pa
 
-from hedgerow.api.outcomes import Commit, Origin, RefInfo
+from hedgerow.api.differences import Origin
+from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 
