@@ -147,6 +147,36 @@ def test_a_caller_finds_the_home_that_works_and_does_not_soon_return_to_those_th
     run(story)
 
 
+@pytest.mark.parametrize(("broken_seconds", "most_visits"), [(0.01, 1), (3, 8), (60, 14)])
+def test_merges_leave_the_leaders_home_for_no_longer_than_it_has_failed(run, broken_seconds, most_visits):
+    async def story(network, refs):
+        network.answers, asked, now = {"c": FAILS}, "", asyncio.get_running_loop().time
+        mended_at = now() + broken_seconds
+        while now() < mended_at:
+            asked += await network.visits(refs.call_beside_leader(LAND, None))
+            await asyncio.sleep(0.02)
+        assert asked.count("c") <= most_visits
+        network.answers = {}
+        await asyncio.sleep(min(broken_seconds, peers_module.AVOIDED_SECONDS) + 0.1)
+        assert await network.visits(refs.call_beside_leader(LAND, None)) == "c"
+
+    run(story)
+
+
+def test_a_late_answer_from_another_home_takes_no_merges_from_the_leaders(run):
+    async def story(network, refs):
+        network.answers = {"c": FAILS, "a": (late := asyncio.Future())}
+        landing = asyncio.create_task(refs.call_beside_leader(LAND, None))
+        await asyncio.sleep(0.01)
+        del network.answers["c"]
+        assert await refs.call_beside_leader(LAND, None) == "c"
+        late.set_result("a")
+        assert await landing == "a"
+        assert await refs.call_beside_leader(LAND, None) == "c"
+
+    run(story)
+
+
 def test_trouble_that_all_homes_have_moves_no_queue(run):
     async def story(network, refs):
         network.answers = {"c": FAILS, "a": FAILS} | dict.fromkeys("bde", DECLINES)

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from msgspec import Raw, msgpack
 
-from hedgerow.api.timeouts import ELECTION_SECONDS, JOURNAL_HEDGE_SECONDS
+from hedgerow.api.timeouts import AVOIDED_SECONDS, ELECTION_SECONDS, JOURNAL_HEDGE_SECONDS
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.link import Declined
@@ -55,6 +55,7 @@ _WATCH_SECONDS = 0.05
 it only through a call that waits."""
 _TENURE_SECONDS = ELECTION_SECONDS / 2
 """A leader that has committed has no successor for this long, unless it says so or its connections end."""
+_LEAST_AVOIDED_SECONDS = 0.1
 _NEWS_WEIGHT = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
@@ -86,6 +87,8 @@ class JournalRefs:
         self._lead: Lead | None = None
         self._proved_at = -inf
         """When the leader last answered a list of transactions or appends."""
+        self._home_failed_at = inf
+        """When the first call began that the leader's home has failed since its last answer."""
         self._doubts = 0
         """Says which follower to ask about the leader next."""
         self._phase = Phase()
@@ -230,6 +233,7 @@ class JournalRefs:
         try:
             while True:
                 tried.append(home := await self._home(tried))
+                began = monotonic()
                 try:
                     answer = method.answer_in(
                         await self._send(home, body, partial(failover.call, home, method.name))
@@ -237,14 +241,30 @@ class JournalRefs:
                 except Unavailable as error:
                     if not isinstance(error, Declined):
                         doubt = doubt or error
+                        if home == self._leader:
+                            self._home_failed_at = min(self._home_failed_at, began)
                     if set(tried).issuperset(self._members):
                         raise doubt or error from None
                 else:
+                    self._note_answer(tried)
                     if answer is None and doubt:
                         raise doubt
                     return answer
         finally:
             self._calls -= 1
+
+    def _note_answer(self, tried: list[Node]) -> None:
+        """The last of these homes has answered. The leader's is avoided only for as long as it has been failing.
+
+        It may fail a few calls in an election. Their callers would then run a second queue against everyone else's.
+        """
+        if not (leader := self._leader):
+            return
+        if tried[-1] == leader:
+            self._home_failed_at = inf
+        elif leader in tried and self._peers.is_avoided(leader, "home"):
+            seconds = min(max(monotonic() - self._home_failed_at, _LEAST_AVOIDED_SECONDS), AVOIDED_SECONDS)
+            self._peers.avoid(leader, "home", seconds if self._home_failed_at < inf else 0)
 
     def _send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> Awaitable[bytes]:
         return self.vigil.send(node, body, call) if self.vigil else call(body)

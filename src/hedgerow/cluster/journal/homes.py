@@ -36,6 +36,8 @@ _OPENING_SECONDS = 1.0
 _PROBE_SECONDS = 1.0
 _FLIGHTS = 3
 """One batch is built while the journal commits two."""
+_RACING_SECONDS = 0.1
+"""A busy queue moves the branch in every batch of the journal, so a second queue never wins a race against it."""
 _LONG_LINE = 32
 """With more operations waiting for reservations at one branch, the leader is asked to hurry its rounds. Each
 reservation lasts about three of them."""
@@ -97,6 +99,7 @@ class QueueHome:
         packs.move_seconds, packs.riding_bytes = MOVE_SECONDS, QUEUE_RIDING_BYTES
         self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
         self._committer.queues.most_flights = _FLIGHTS
+        self._committer.queues.swaps.patience_seconds = _RACING_SECONDS
         if journal:
             (queues := self._committer.queues).when_due = journal.rounds.join
             journal.hurries = lambda: queues.longest_line() > _LONG_LINE

@@ -93,7 +93,7 @@ class Queues:
         reservation does not wait."""
         self._refs = refs
         self._errands = errands
-        self._swaps = Swaps(refs, commits, recall, errands)
+        self.swaps = Swaps(refs, commits, recall, errands)
         self._queues: dict[str, _Queue] = {}
 
     def lengths(self) -> dict[str, int]:
@@ -150,7 +150,7 @@ class Queues:
         self, queue: _Queue, taken: list[_Waiting], flight: Flight, ahead: Flight | None
     ) -> None:
         try:
-            batch = await self._swaps.land([waiting.proposal for waiting in taken], flight, ahead)
+            batch = await self.swaps.land([waiting.proposal for waiting in taken], flight, ahead)
         except Exception as error:
             for waiting in taken:
                 waiting.answer(error)

@@ -44,7 +44,8 @@ class Flight:
 class _Losses:
     """The swaps that a batch has lost in a row, since other processes moved the branch while it was built."""
 
-    def __init__(self) -> None:
+    def __init__(self, patience_seconds: float) -> None:
+        self._patience_seconds = patience_seconds
         self._count, self._seconds, self._last_seconds, self._margin = 0, 0.0, 0.0, 1
         self._revision: int | None = None
 
@@ -56,7 +57,7 @@ class _Losses:
         if self._revision in (None, revision):
             return 0
         self._count, self._seconds, self._revision = self._count + 1, self._seconds + self._last_seconds, None
-        if self._count < 2 or self._seconds < _PATIENCE_SECONDS:
+        if self._count < 2 or self._seconds < self._patience_seconds:
             return 0
         self._margin = min(2 * self._margin, _MOST_MARGIN)
         return WATCH_SECONDS + self._margin * self._last_seconds
@@ -64,6 +65,8 @@ class _Losses:
 
 class Swaps:
     def __init__(self, refs: Refs, commits: Commits, recall: Recall, errands: Errands) -> None:
+        self.patience_seconds = _PATIENCE_SECONDS
+        """How long a batch races other processes for the branch, before it asks them to wait."""
         self._refs = refs
         self._commits = commits
         self._recall = recall
@@ -111,7 +114,7 @@ class Swaps:
     async def _land_again(self, proposals: list[Proposal], flight: Flight) -> Batch | None:
         """Read the refs and try again, after a guard has failed. Only the proposals that the change concerns leave the
         batch."""
-        name, outlasted, sealed, losses = proposals[0].name, None, None, _Losses()
+        name, outlasted, sealed, losses = proposals[0].name, None, None, _Losses(self.patience_seconds)
         while proposals:
             began = time.monotonic()
             fence = min(proposal.fence for proposal in proposals)
