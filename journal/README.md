@@ -158,6 +158,8 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [huge-pages-after-a-fork](huge-pages-after-a-fork.md) | A busy worker collapses what it inherited into huge pages of its own. | Stands |
 | [rolling-restarts](rolling-restarts.md) | A rolling restart waits until each node counts, and a stopping node hands its enrichment runs over. | Stands |
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands. Clients now leave a silent node sooner. |
+| [one-score-for-peers](one-score-for-peers.md) | One score orders peers, and one table has the timeouts. Puts and the index keep their measured times. | Stands |
+| [one-question-a-request](one-question-a-request.md) | Ten requests replace three with switches, and what old clients send is converted. | Stands |
 | [no-stall](no-stall.md) | Clients spread their calls by cost, elections start at once, and a starved leader resigns. | Stands |
 | [crowds-of-workers](crowds-of-workers.md) | Handshakes wait their turn, TLS runs in C, and clients bear with a crowded node. | Stands |
 | [overload](overload.md) | Requests wait their turn unread. | In part: classes have replaced its gates, and masks and premises changed its reservations. |
