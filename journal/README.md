@@ -148,7 +148,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [checking-by-epochs](checking-by-epochs.md) | A check goes back a few epochs at a time. | Stands |
 | [dividing-upkeep](dividing-upkeep.md) | One front follows the links, and the others vouch for packs. | Stands |
 | [shelving-the-log](shelving-the-log.md) | The records of 1,024 old blocks lie in one object. | Stands |
-| [rounds-that-keep-up](rounds-that-keep-up.md) | A round of the collector waits for no chore. | Stands |
+| [rounds-that-keep-up](rounds-that-keep-up.md) | A round of the collector waits for no chore, and another takes over within seconds of its machine's silence. | Stands |
 
 ## Serving
 

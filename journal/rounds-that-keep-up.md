@@ -8,7 +8,22 @@
 
 `benchmarks/journal.py --seconds 80 --workers 384`, three nodes on eight cores, one run: 4,961 cycles a second. The map had 168,000 to 259,000 keys throughout, and 169,000 at the end. The collector took 55 µs a cycle, with a flat profile.
 
-If the collector's machine dies, another still takes over only after about 100 s, which is two million keys at that rate.
+## When the collector dies
+
+Another took over only after 90 s and more, which is two million keys at that rate. And one `gc()` took 114 s while nodes restarted back to back. No safety rests on a turn or a lease, since rounds may overlap and a full collection is fenced by its key's revision.
+But a shorter lapse would restart slow operations, or an hour's collection, at each stall. So all those times stay.
+
+| change | before | after |
+| --- | --- | --- |
+| The others call the collector's machine each second, and take the turn after five calls in a row fail, or up to eleven by rank. | 90 s or more | 5 to 9 s, simulated, with one or three of six dead |
+| A front or keeper that is stopped deletes its leases first, for up to 1 s. | The slowest `gc()` took 18.8 and 18.3 s | 7.9 and 5.7 s |
+| The successor of a killed collection watches all leases at once. | Two lapses of 10 s in turn, by the code | One, simulated |
+
+The second row is of three nodes on two cores, with three writers and `cluster restart` in a loop for 70 s, one run each. A usual call took 4 s there. The 114 s did not recur: we infer that each restart ended the process that was waiting for the last one's lease.
+Fronts that are *killed* every few seconds could still do that.
+
+A heartbeat in the metadata would need no calls, but an idle store would sync for ever. A keeper takes a turn early only once in 90 s, or two that cannot call each other would trade it every five.
+A collector whose machine answers but whose rounds fail is still replaced after 90 s.
 
 ## The leader's loop
 

@@ -9,7 +9,7 @@ from contextlib import nullcontext
 import pytest
 from index_world import Remote, simulator
 
-from hedgerow.cluster.indexing import copying, downloads, fellows, folders, holding, storing
+from hedgerow.cluster.indexing import answering, copying, downloads, fellows, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
 from hedgerow.index import cover, extents, slots, table
@@ -258,6 +258,22 @@ def test_a_long_tail_waits_for_slow_objects_once_and_not_in_each_round(simulate,
         assert 1 < network.slowest < 3
 
     monkeypatch.setattr(table, "FULL_SEGMENTS", 4096)
+    simulate(story)
+
+
+def test_writes_wait_for_a_lost_share_and_are_not_refused(simulate, monkeypatch):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+        monkeypatch.setattr(answering, "MAX_LAG", 100)
+        network.shelf.catalog.objects.seconds = 8
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(0.1)
+        network.patience = 0
+        await network.write(network.front(), list(range(100)))
+        assert network.slowest > 2 * answering._WAIT_SECONDS
+
     simulate(story)
 
 

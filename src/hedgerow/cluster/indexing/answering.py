@@ -1,7 +1,7 @@
 """How a holder answers. The questions that wait for the log are answered together, after each round of its shard."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -27,8 +27,9 @@ class _Message(NamedTuple):
 
 
 class Answerer:
-    def __init__(self, feed: HearingFeed, shard: Shard) -> None:
-        self._feed, self._shard = feed, shard
+    def __init__(self, feed: HearingFeed, shard: Shard, is_share_lost: Callable[[], bool]) -> None:
+        """While all holders load the share, no question is refused for lag: each write would only be stored again."""
+        self._feed, self._shard, self._is_share_lost = feed, shard, is_share_lost
         self._loop = asyncio.get_running_loop()
         self._waiting: list[_Message] = []
         """The messages that wait for the shard to read the log far enough, oldest first."""
@@ -62,7 +63,7 @@ class Answerer:
 
     def _admit(self, upto: int) -> None:
         self._feed.hurry(upto)
-        if upto - self._shard.position > MAX_LAG:
+        if upto - self._shard.position > MAX_LAG and not self._is_share_lost():
             raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
 
     def _written(self, asked: Rivals) -> Written:
@@ -88,6 +89,8 @@ class Answerer:
             for message in waited:
                 if message.upto <= reached:
                     ready.append(message)
+                elif not failure and now >= message.deadline and self._is_share_lost():
+                    self._waiting.append(message._replace(deadline=now + _WAIT_SECONDS))
                 elif failure or now >= message.deadline:
                     message.answers.set_exception(failure or _slow(message.upto))
                 else:

@@ -73,6 +73,11 @@ class Copier:
             math.ceil((it.run.last + 1 - it.run.first) * it.missing_fraction) for it in self._downloads
         )
 
+    @property
+    def is_busy(self) -> bool:
+        """Whether it lacks much."""
+        return self._sharing is not None
+
     def missing_bytes(self) -> int:
         return sum(math.ceil(it.stored.size_bytes * it.missing_fraction) for it in self._downloads)
 

@@ -53,7 +53,9 @@ class Holding:
             on_rebuild=self._distrust,
             find_runs=self._copy,
         )
-        self.answerer = answering.Answerer(self.feed, self.shard)
+        self.answerer = answering.Answerer(
+            self.feed, self.shard, lambda: self._copier.is_busy and not fellows.has_whole_one
+        )
         self._slots, self._catalog = slots, catalog
         self._copier = Copier(catalog, slots, self.shard, self.folder, fellows, lambda: self.feed.is_live)
         self._now = asyncio.get_running_loop().time
