@@ -5,8 +5,9 @@
 
 `local` runs a cluster on this machine, which must be Linux, and grows one store through the sizes.
 The cluster stays in DIR, with its logs, and another run uses it again.
-`watch` is for separate machines. Start it before the power goes, with a pin that `hedgerow bench --load-only` has
-printed and with HEDGEROW_TOKEN. It prints the Unix time at which each kind of call first worked again.
+`watch` is for separate machines. Start it with a pin that `hedgerow bench --load-only` has printed and with
+HEDGEROW_TOKEN, and cut the power once it says that it waits. It prints the Unix time at which each kind of call
+first worked again.
 """
 
 import json
@@ -18,6 +19,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import click
@@ -39,7 +41,8 @@ class Calls:
     def __init__(self, url, token, pin):
         self.url, self.token, self.pin, self.run = url, token, pin, os.urandom(4).hex()
         snapshot, shards = (store := self.connect()).snapshot(pin), 50
-        firsts = (next(iter(snapshot.scan(shard=(at, shards)))) for at in range(shards))
+        with ThreadPoolExecutor(10) as pool:
+            firsts = list(pool.map(lambda at: next(iter(snapshot.scan(shard=(at, shards)))), range(shards)))
         self.old = pa.concat_tables([pa.table(it).slice(0, ROWS // 2 // shards) for it in firsts])
         self.ids, self.count = self.old["id"].to_pylist(), snapshot.count()
         store.create_branch(f"{self.run}/trunk", source=pin)
@@ -73,15 +76,16 @@ class Calls:
         while store.status()["spare_failures"] < (nodes - 1) // 2:
             time.sleep(0.5)
 
-    def resumed(self):
-        """When each kind first succeeds."""
+    def resumed(self, say=lambda _: None):
+        """When each kind first succeeds. `say` is told of each at once."""
 
         def wait_for(call):
             deadline = time.time() + PATIENCE_SECONDS
             while time.time() < deadline:
                 with suppress(hedgerow.Unavailable):
                     call(self.connect())
-                    return call.__name__, time.time()
+                    say(f"{call.__name__} works again at {(now := time.time()):.2f}")
+                    return call.__name__, now
                 time.sleep(0.1)
             raise TimeoutError(call.__name__)
 
@@ -197,13 +201,16 @@ def run_locally(folder, nodes, sizes, quiet_seconds, check, rate):
 @click.argument("url")
 @click.argument("pin")
 def watch(url, pin):
+    say = partial(print, flush=True)
+    say("preparing, which can take a minute: leave the power on until the next line")
     calls = Calls(url, os.environ["HEDGEROW_TOKEN"], pin)
-    print("waiting for the power to go", flush=True)
+    say(f"waiting for the power to go, since {time.time():.2f}")
     store = hedgerow.connect(url, token=calls.token, timeout=2)
     with suppress(hedgerow.Unavailable):
         while store.snapshot(f"{calls.run}/trunk").count():
             time.sleep(0.2)
-    print(json.dumps(calls.resumed()))
+    say(f"the store has stopped answering at {time.time():.2f}")
+    say(json.dumps(calls.resumed(say)))
 
 
 if __name__ == "__main__":

@@ -277,6 +277,42 @@ def test_writes_wait_for_a_lost_share_and_are_not_refused(simulate, monkeypatch)
     simulate(story)
 
 
+def test_holders_that_copy_runs_of_single_slots_for_long_are_not_replaced(simulate, monkeypatch):
+    async def story(network):
+        network.ward()
+        await fill(network, 300, rows=100)
+        await asyncio.sleep(60)
+        assert sum(extent_of(it).slots.bit_count() == 1 for it in network.shelf.runs()) >= 16
+        network.shelf.catalog.objects.seconds, before = 2, network.map
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders)
+        await asyncio.sleep(45)
+        assert network.map == before
+        assert all(0 < network.holding(it).position < 0.9 * len(network.log) for it in holders)
+
+    monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1000)
+    monkeypatch.setattr(cover, "GUIDED_FAN_IN", 6)
+    simulate(story)
+
+
+def test_a_holder_that_comes_late_takes_no_slots_from_those_that_have_them(simulate, monkeypatch):
+    async def story(network):
+        await fill(network, 200, rows=100)
+        monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
+        hang_the_background(monkeypatch)
+        empty(network, holders := network.map.index[0].holders)
+        network.boot(*holders[:2])
+        await asyncio.sleep(2)
+        await network.write(network.front(), list(range(3000)))
+        before = [network.holding(it)._copier._fellows.own for it in holders[:2]]
+        network.boot(holders[2])
+        await asyncio.sleep(3)
+        assert [network.holding(it)._copier._fellows.own for it in holders] == [*before, 0]
+        await network.work([network.front()], 5)
+
+    simulate(story)
+
+
 def test_a_holder_waits_for_another_while_that_gets_further(simulate, monkeypatch):
     async def story(network):
         await fill(network, 200, rows=100)

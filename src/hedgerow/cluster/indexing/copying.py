@@ -15,7 +15,7 @@ from pathlib import Path
 
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of
 from hedgerow.cluster.indexing.downloads import OF_OTHERS, PARTS_AT_ONCE, Download, Lanes
-from hedgerow.cluster.indexing.fellows import Fellows
+from hedgerow.cluster.indexing.fellows import Fellows, Progress
 from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index import extents, histories
@@ -68,18 +68,27 @@ class Copier:
                 left.unlink()
 
     def missing_segments(self) -> int:
-        """About how many segments' worth of the shard's runs has yet to come."""
-        return sum(
-            math.ceil((it.run.last + 1 - it.run.first) * it.missing_fraction) for it in self._downloads
+        """About how many segments' worth of the shard's runs has yet to come.
+
+        It falls with the bytes, or the warden would take the holder for stuck. Runs of different slots overlap.
+        """
+        if not self._downloads:
+            return 0
+        runs, size_bytes = (
+            [it.run for it in self._downloads],
+            sum(it.stored.size_bytes for it in self._downloads),
         )
+        span = max(it.last for it in runs) + 1 - min(it.first for it in runs)
+        return math.ceil(span * self.progress().missing_bytes / size_bytes)
 
     @property
     def is_busy(self) -> bool:
         """Whether it lacks much."""
         return self._sharing is not None
 
-    def missing_bytes(self) -> int:
-        return sum(math.ceil(it.stored.size_bytes * it.missing_fraction) for it in self._downloads)
+    def progress(self) -> Progress:
+        missing_bytes = sum(math.ceil(it.stored.size_bytes * it.missing_fraction) for it in self._downloads)
+        return Progress(self._shard.position, missing_bytes)
 
     async def copy(self) -> None:
         """Whatever fails is left for another time, or to be read from the log."""
@@ -160,7 +169,7 @@ class Copier:
         """Until the holders together have one copy, and so answer at full speed, they have the links to themselves."""
         try:
             while self._downloads or self._copies:
-                await self._fellows.deal(last, size_bytes)
+                await self._fellows.deal(last, size_bytes, self.progress())
                 is_urgent = (
                     self._lacks_own_slots or not self._is_level()
                 ) and not self._fellows.has_whole_one

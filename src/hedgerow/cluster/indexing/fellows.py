@@ -30,6 +30,11 @@ from hedgerow.util.tasks import abandon, map_limited, spawn
 _Answers: TypeAlias = tuple[list[list[int] | None], list[Matches | None]]
 
 _NEARLY_ALL = 0.9
+_WHOLE_FRACTION = 0.99
+"""Of the runs' bytes. A holder that has so much is dealt all slots, and questions then wait for what it lacks."""
+_AHEAD_FRACTION, _BEHIND_RATIO = 0.3, 0.25
+"""Once a holder has the first, one that has less than the second times as much is dealt nothing. It has come late,
+and would have to fetch slots that others have already."""
 _ASKING_SECONDS = 0.5
 _FAILED_SECONDS = 2
 """A holder that fails a question is dealt nothing for so long."""
@@ -88,7 +93,7 @@ class Fellows:
     def own(self) -> Slots:
         return (self._share or ALL) & ~sum(self.others.values())
 
-    async def deal(self, last: int, size_bytes: int) -> None:
+    async def deal(self, last: int, size_bytes: int, own: Progress) -> None:
         """Divide the slots among the holders that answer, or among the whole ones, if there are any.
 
         The stored runs reach to the segment `last`, and have this size.
@@ -105,8 +110,8 @@ class Fellows:
             except Unavailable:
                 self._progress.pop(id, None)
 
-        def is_whole(it: Progress) -> bool:
-            return it.reached >= _NEARLY_ALL * last and it.missing_bytes <= (1 - _NEARLY_ALL) * size_bytes
+        def copied(it: Progress) -> float:
+            return max(1 - it.missing_bytes / size_bytes, 0) if it.reached >= _NEARLY_ALL * last else 0
 
         me, shares = self._live.me.id, self._live.map.index
         shares = archive_shares(shares) if self._share == ARCHIVE else shares
@@ -114,17 +119,24 @@ class Fellows:
         now = asyncio.get_running_loop().time()
         asked = [id for id in ids if id != me and now >= self._failed_until.get(id, 0)]
         await map_limited(ask, asked)
-        answering = [id for id in asked if id in self._progress]
-        whole = [id for id in answering if is_whole(self._progress[id])]
-        takers = whole or [id for id in ids if id == me or id in answering]
+        fractions = {
+            id: copied(it)
+            for id in ids
+            if (it := own if id == me else id in asked and self._progress.get(id))
+        }
+        whole = [id for id, it in fractions.items() if id != me and it >= _WHOLE_FRACTION]
+        best = max(fractions.values(), default=0)
+        takers = whole or [
+            id for id, it in fractions.items() if best < _AHEAD_FRACTION or it >= best * _BEHIND_RATIO
+        ]
         dealt = zip(takers, np.array_split(members(self._share or ALL), max(len(takers), 1)), strict=False)
-        others = {id: sum(1 << it for it in own.tolist()) for id, own in dealt if id != me}
+        others = {id: sum(1 << it for it in slots.tolist()) for id, slots in dealt if id != me}
         if others != self.others:
             names = ", ".join(self._live.node(id).name for id in takers)
             logger.info(
                 "the index's share %08x is dealt among %s: %s",
                 self._share,
-                "the whole" if whole else "all",
+                "the whole" if whole else "those that copy",
                 names,
             )
         self.others, self.has_whole_one = others, bool(whole) or me not in ids

@@ -70,7 +70,7 @@ class Holding:
         return max(self.shard.position - self._copier.missing_segments(), 0)
 
     def progress(self) -> Progress:
-        return Progress(self.shard.position, self._copier.missing_bytes())
+        return self._copier.progress()
 
     async def answer_passed(self, asked: Passed) -> Returned:
         """Answer a question that another holder has passed on. This one may be further behind, and the other decides
