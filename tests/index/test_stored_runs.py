@@ -283,12 +283,15 @@ def test_holders_that_copy_runs_of_single_slots_for_long_are_not_replaced(simula
         await fill(network, 300, rows=100)
         await asyncio.sleep(60)
         assert sum(extent_of(it).slots.bit_count() == 1 for it in network.shelf.runs()) >= 16
-        network.shelf.catalog.objects.seconds, before = 2, network.map
+        before = network.map
+        monkeypatch.setattr(copying, "PARTS_AT_ONCE", 1)
+        network.shelf.catalog.objects.seconds = 1
         empty(network, holders := network.map.index[0].holders)
         network.boot(*holders)
         await asyncio.sleep(45)
         assert network.map == before
-        assert all(0 < network.holding(it).position < 0.9 * len(network.log) for it in holders)
+        positions = [network.holding(it).position for it in holders]
+        assert 0 < min(positions) <= max(positions) < 0.8 * len(network.log)
 
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1000)
     monkeypatch.setattr(cover, "GUIDED_FAN_IN", 6)
