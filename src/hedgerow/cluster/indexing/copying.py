@@ -178,7 +178,8 @@ class Copier:
                     spawn(self._fellows.hold_up_repair())
                 await asyncio.sleep(_DEALING_SECONDS)
         finally:
-            self._fellows.others, self._sharing = {}, None
+            self._fellows.end()
+            self._sharing = None
 
     async def _open(self, download: Download) -> bool:
         try:

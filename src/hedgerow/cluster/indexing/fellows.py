@@ -7,7 +7,7 @@ their agreeing.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeAlias
@@ -33,8 +33,8 @@ _NEARLY_ALL = 0.9
 _WHOLE_FRACTION = 0.99
 """Of the runs' bytes. A holder that has so much is dealt all slots, and questions then wait for what it lacks."""
 _AHEAD_FRACTION, _BEHIND_RATIO = 0.3, 0.25
-"""Once a holder has the first, one that has less than the second times as much is dealt nothing. It has come late,
-and would have to fetch slots that others have already."""
+"""Once a holder has the first, the deal takes in nobody new, who would have to fetch slots that others have already.
+A holder that comes late finds that deal by leaving out those with less than the second times as much."""
 _ASKING_SECONDS = 0.5
 _FAILED_SECONDS = 2
 """A holder that fails a question is dealt nothing for so long."""
@@ -85,6 +85,7 @@ class Fellows:
         self.others: dict[str, Slots] = {}
         """By id, the slots that this holder leaves to the others."""
         self.has_whole_one = False
+        self._takers: list[str] = []
         self._progress: dict[str, Progress] = {}
         """By id, the last word of each that answers."""
         self._failed_until: dict[str, float] = {}
@@ -125,10 +126,7 @@ class Fellows:
             if (it := own if id == me else id in asked and self._progress.get(id))
         }
         whole = [id for id, it in fractions.items() if id != me and it >= _WHOLE_FRACTION]
-        best = max(fractions.values(), default=0)
-        takers = whole or [
-            id for id, it in fractions.items() if best < _AHEAD_FRACTION or it >= best * _BEHIND_RATIO
-        ]
+        takers = self._takers = whole or self._among_copiers(fractions)
         dealt = zip(takers, np.array_split(members(self._share or ALL), max(len(takers), 1)), strict=False)
         others = {id: sum(1 << it for it in slots.tolist()) for id, slots in dealt if id != me}
         if others != self.others:
@@ -140,6 +138,17 @@ class Fellows:
                 names,
             )
         self.others, self.has_whole_one = others, bool(whole) or me not in ids
+
+    def end(self) -> None:
+        """This holder has its copy, or has given it up."""
+        self.others, self._takers = {}, []
+
+    def _among_copiers(self, fractions: Mapping[str, float]) -> list[str]:
+        """Who takes slots, given the fraction that each has copied."""
+        if (best := max(fractions.values(), default=0)) < _AHEAD_FRACTION:
+            return list(fractions)
+        kept = [id for id in self._takers if id in fractions]
+        return kept or [id for id, it in fractions.items() if it >= best * _BEHIND_RATIO]
 
     async def outwait(self, id: str, call: asyncio.Future[_Answers], upto: int) -> None:
         """Until the call ends, or that holder gets no nearer to answering it."""
