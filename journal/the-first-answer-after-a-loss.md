@@ -74,6 +74,55 @@ With 200 cycles a second offered throughout, the larger took 9.6 s in one run. T
 Five holders then had their tags after 27 to 37 s, and **writes resumed at 49 s, when the second share had its first whole holder,** so the deal gained nothing. The rest is inferred from the code. Repair's 15 s of pause count from before the runs are opened, and ended at about 23 s.
 Hundreds of waiting writes each survey every run on the holder's loop and fetch their own blocks, at all three holders, and after 8 s for all slots. That takes the loop and the links from the copy. Large searches should probably wait for the copy, and fetch nothing.
 
+## Under load
+
+**The cause was mostly another.** A holder took a fellow for whole by its position, which is how far it has read less the segments' worth that it lacks. A tail of 2,700 segments made up for as many that were not copied.
+So each of three emptied holders passed *all* its slots to the other two, and repair's pause ended. On one machine such holders logged that their own tags took 0.0 s. In the simulator none of the three kept a slot.
+
+| change | by itself, in the simulator: before | after |
+| --- | --- | --- |
+| Holders tell each other the bytes that they lack. | With a long tail, none has a slot. | A third each, and repair pauses. |
+| One that answers late keeps its slots. A slow helper or a slow start no longer costs it them for 10 s. | With answers 2 s late, each takes all. | A third each |
+| A holder waits for another for as long as that gets further. | It fetches the other's slots after 8 s. | It waits. |
+| Searches for over 256 claims are surveyed together, in a thread. | 30 writes survey each run 30 times. | Under 15 |
+| The log's tail is listed at once, and nine lists of it are read together by twelve helpers. | 2,500 segments take 5.1 s, at 1 s a read. | 1.0 s |
+| While all holders load a share, no question is refused for lag. | Each waiting write is stored again twice a second. | Once |
+| Repair's 15 s count apart for opening and filling, and last until the tail is read. | Not measured | |
+
+**On one machine** the links are memory, so the stall is small. Seconds until a write and its merge, beside the load:
+
+| | before | after |
+| --- | --- | --- |
+| 32 quiet cores, 290 million rows, 100 cycles a second, in turn, without the sixth change | 13.0, 14.9, 11.2 | 9.8, 10.3, 12.7 |
+| A look-up there | 6.7, 8.7, 7.7 | 7.6, 8.6, 8.3 |
+| Eight cores, 100 million rows, 40 a second, likewise | 38.6 | 30.1, 31.3 |
+| There, with only the first four changes | | 36.0 |
+
+The ranges overlap, and the store grew with each run. On eight cores the processes' start alone took 10 to 12 s.
+
+**On 13 machines,** with the first four changes, 1.24 billion rows and 100 cycles a second, in one run, the load's cycles resumed **after about 20 s.** One share of 4.4 GB was lost, and three of another's four holders. No answer was wrong.
+
+| seconds | what the writes waited for |
+| --- | --- |
+| 0 to 5.5 | The processes' start, and an election |
+| to 7.3 | Listing, opening and testing ten runs |
+| to 10.1 | The tail of 1,100 segments, beside the next step |
+| to 11 or 16 | Each holder's tags |
+| to 19, 20 or 24 | Each holder's entries. Hundreds of writes with old rows need nearly all of them. |
+
+So a holder fetched its third at 90 to 125 MB/s. **The aim of 15 s is missed at that size,** and by these rates met up to about 700 million rows. Beyond that it takes more shares, or more machines to decode.
+
+**That run stalled again,** for 12 s from second 37. A large merge makes a run for each slot, and a holder summed the segments that it lacked over all eight. So it showed position 0 until seven eighths had come, and after 30 rounds the warden took all three for stuck.
+It added three empty holders, who were dealt half of the slots. Both steps were then reproduced in the simulator, and mended there. Neither fix had run on separate machines when this was written.
+
+- The position now rises with the bytes.
+- Once a holder has 30% of them, the deal takes in nobody new.
+- A holder counts as whole from 99%, and not 90: it is then dealt all slots, and questions would wait for the last 440 MB.
+
+Leaving out whoever has under a quarter of the best holder's bytes, at every deal, was tried first. It took slots from a holder that was only slow, and would have let a late one in as it caught up.
+
+**Built, and not measured:** holders that copy decline to help with the tail, since their reads queue behind their parts (`experiments/helpers_that_decline.patch`). On 13 machines the tail was not the longest step.
+
 ## Holders that cannot call out
 
 They answered the warden, so only 30 rounds without progress replaced them, and writes waited for 34 s. Now the warden asks a holder that stands still to read the map, and counts it as silent if it says that it cannot.
