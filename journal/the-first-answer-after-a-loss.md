@@ -110,7 +110,7 @@ The ranges overlap, and the store grew with each run. On eight cores the process
 | to 11 or 16 | Each holder's tags |
 | to 19, 20 or 24 | Each holder's entries. Hundreds of writes with old rows need nearly all of them. |
 
-So a holder fetched its third at 90 to 125 MB/s. **The aim of 15 s is missed at that size,** and by these rates met up to about 700 million rows. Beyond that it takes more shares, or more machines to decode.
+So a holder fetched its third at 90 to 125 MB/s. **The aim of 15 s is missed at that size,** and by these rates would be met up to about 600 million rows. Beyond that it takes more shares, or more machines to decode.
 
 **That run stalled again,** for 12 s from second 37. A large merge makes a run for each slot, and a holder summed the segments that it lacked over all eight. So it showed position 0 until seven eighths had come, and after 30 rounds the warden took all three for stuck.
 It added three empty holders, who were dealt half of the slots. Both steps were then reproduced in the simulator, and mended there. Neither fix had run on separate machines when this was written.
