@@ -13,7 +13,7 @@ So with that OpenSSL, nginx's cost is the floor.
 | Who serves | The holder's front, from its own disk. It has the tokens, the gates and an open port. | A new role or port, which would need all three again. |
 | Rights | The token, checked for each request, and a seal for each chunk that lasts two minutes. | Seals of 2 s to keep revocation. They would need renewing, and clocks that agree. |
 | Who divides a chunk | The client, from the row of holders in the plan. It takes each part to be full, and a holder that knows better says so. | The front: it would need each part's size, which is a look-up for every clip of a large pin. |
-| A dead holder | Any other reads the range as a front would, and decodes it. | The client, which would have to read other clips' columns. |
+| A dead holder | Any other reads the range as a front would, and decodes it. [Summands](summands.md) now come first. | The client, which would have to read other clips' columns. |
 | Any other failure | The whole read goes to a front, which finds and reports damage. | Asking again for single chunks: more code for a rare case. |
 | Who is down | What the client already knows of the nodes, with its checks in the background. A holder behind a firewall never gets a call. | A second list for holders. |
 | TLS on the client | One thread for each process, with an event loop and aiofastnet, which decrypts into the final array. | C of our own, which would have to find or ship an OpenSSL. |
