@@ -205,6 +205,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [native-page-reads](native-page-reads.md) | Pages are read and checked in one native call. | Stands |
 | [reading-from-holders](reading-from-holders.md) | Clients fetch clips from their holders by a sealed plan, and `enrich` commits behind `fn`. | Stands |
 | [what-a-clip-costs](what-a-clip-costs.md) | Batches are fetched in bunches, a silent holder is left early, and TLS stays OpenSSL's. | Stands |
+| [importing-audio](importing-audio.md) | A folder's engine takes an import's chunks from the caller's memory. A cluster's imports are bound by their CPU. | Stands |
 | [summands](summands.md) | A client sums a dead holder's range from k others, under pads that hide all other audio. | Stands |
 | [read-cliffs](read-cliffs.md) | Tiny writes and unread columns do not slow a read. | Stands |
 | [pages-of-the-log](pages-of-the-log.md) | Scattered rows read a page of the log each. | Stands |

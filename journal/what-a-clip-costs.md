@@ -43,10 +43,7 @@ We leave a late holder, and do not race it, so that two connections never write 
 A Python with a recent OpenSSL gets that cipher with no code of ours. An earlier prototype gained a quarter from OpenSSL 3.6.
 
 **A leaner way round a dead holder.** A fifth of the bytes then cross two more links. On a quiet EPYC that costs 0.65 at the least, on top of 3.1, so with all on the same cores 0.8 of the rate is the roofline itself.
-It costs 2.8. The rest is Python, spread over a search for each range and a holder's look-ups, of which none has a tenth. We estimated 0.6 to 0.7 of the rate for a second, direct decoder, and did not build it.
-
-**A folder's engine takes the chunks from its caller's memory** (`experiments/chunks_at_hand.patch`). That spares a copy, a pass of BLAKE3, and a request for each part: 2.4 to 3.2 against 4.1 to 4.5.
-It is the next step for imports into a folder. But it stores bytes that were not hashed again, and no longer renews the upload's lease, and neither has been tested.
+It costs 2.8. The rest is Python, spread over a search for each range and a holder's look-ups, of which none has a tenth. We estimated 0.6 to 0.7 of the rate for a second, direct decoder, and did not build it. [Summands](summands.md) do without the extra link.
 
 **A front keeps each window's rows for all ranks.** It would pay only while fronts are few: a block of 64 rows is spread over all of them. With their clips, rows already cost under twice what they do on a small pin.
 Without clips they cost 7 to 18 times as much, since a small pin's now take 9 µs.
@@ -72,3 +69,14 @@ These are single runs on a busy Xeon, where five nodes gave 1,238 and 1,805 MB/s
 | `enrich`, with 32 ms for a batch of 64: `fn`'s idle time in a minute | 4.9% |
 | Servers' CPU a row (`large_pins.py`): 8,000 rows; 8 million with 256 ranks; with one of them alone | 155, 227, 261 µs |
 | The same without the clips | 9, 67, 161 µs |
+
+## Before summands and lent chunks
+
+Three runs in turn with 0.8.0, in MB/s.
+
+| | then | 0.8.0 | |
+| --- | --- | --- | --- |
+| Shuffled reads | 1,087, 1,589, 1,550 | 425, 680, 627 | 2.47 times, for 0.27 of the servers' CPU |
+| Imports into five nodes | 173, 270, 233 | 164, 225, 231 | 1.04 times |
+
+One dead holder left 0.54 of the rate, and 13 nodes 0.7. A folder imported at 0.4 of Lance's rate, and cold reads reached 65% of the disk's. [Importing audio](importing-audio.md) and [summands](summands.md) have the next steps.
