@@ -37,3 +37,5 @@ No wait was shortened. What is left is 0.5 s for the supervisor's imports, 0.9 s
 - **Imports on first use** would still read a later release. The template makes those of hedgerow's own modules, and a test finds any new one. Arrow's own late imports remain.
 - **A template that is killed** is replaced by whatever is installed. If that is another release, its workers are refused, and `status` says that the node needs a restart.
 - **`rss_bytes`** counts shared pages in each worker, so it does not show the saving. Exact figures would need a walk of every page table.
+
+Timed again for the release, on two cores of a busy machine, the first merge came after 4.2, 4.9 and 4.7 s. Without cached bytecode it took 7.0 to 8.6 s, and 0.8.0 13.8 in one run.

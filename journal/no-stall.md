@@ -126,6 +126,34 @@ Three more causes were found by reading. Tests show them, but none was timed alo
 The slowed leader misses the aim of 2 s. Its timer of 25 ms shows only half of its time as lost, and it had been elected seconds before, so by arithmetic it stays for 1.6 s, where an older one would stay for 0.8.
 Looking again at once after a late timer would show nine tenths. We did not build that, since it would also make leaders resign on machines that are merely busy.
 
+## A slowed leader again
+
+A timer that is over 10 ms late met a stall, which began before it was due. So that much more now counts as lost, as far as the process was idle. It takes no further timer, and a merely busy machine shows what it did.
+A loss of 65% also counts after a memory of 0.3 s, and not 1.5. A leader that ran for 5 ms in 50 then resigned after 0.5 to 0.8 s.
+
+`peak_faults.py --nodes 13 --processes 10 --seconds 6 leader-slow`, on 32 quiet cores, in turn. The second row also [keeps writers off the leader](sparing-the-leader.md), and [adjusts its rounds](rounds.md#rounds-that-miss-their-batch).
+
+| | top rate | longest gap, ms | the cycle's p99, ms |
+| --- | --- | --- | --- |
+| Before | 482, 672, 660 | 160, 590, 319 | 2,768, 4,436, 4,287 |
+| After | 671, 717, 677 | 210, 214, 190 | 1,741, 1,542, 1,095 |
+
+By themselves, on seven nodes and eight busy cores, the two rules gave a p99 of 1,649 and 1,941 ms, for 2,008 and 1,773. So that does not show their gain.
+There, with all changes, one run of each fault of the leader and of a holder had gaps up to 591 ms, and a p99 up to 1,539.
+
+## Two queues after an election
+
+**Problem.** In the lab's load on 13 machines, with 500 jobs a second, the leader was killed. There was no gap, but for 20 s the merge's p99 was 7 s.
+The log of slow requests showed that those merges had waited for the homes of two other nodes, and not for the new leader's. They were sent there for 10 s, and ended in groups 2.3 s apart.
+
+A front avoided a home for 10 s once it had failed a call, and we infer that the new leader's had failed a few during the election. So some fronts ran a second queue for the trunk.
+A busy queue moves the branch in every batch, so the second lost every swap. It raced for 2 s before each notice, a patience that was meant for a folder's processes.
+
+- The leader's home is now avoided only for as long as it has been failing, and not at all once it has answered another call.
+- A home's queue posts its notice after two lost swaps and 0.1 s.
+
+The simulator tests the first rule. Neither has been timed under load.
+
 ## What is left
 
 - A node takes longer to start than its index takes to catch up. With two copies, its twin's loop is about nine tenths full meanwhile. A return was not run with a large index, or after a partition.

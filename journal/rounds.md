@@ -75,3 +75,33 @@ So quick reads and merges leave earlier, at 0.55 of a beat. In `benchmarks/journ
 | `SCHED_BATCH` for the other roles | 501 and 506 cycles a second, against 508. |
 | Archiving packs in bulk | Each write's pack is still an object, with seven copies on 13 nodes, which share their calls. In an archive, a commit could be read only through the index, and the packs of abandoned branches would never be freed. `check`, backups and the ledgers would all change. |
 | Zeros written ahead in the journal's file | With a beat a member syncs 30 times a second, so it would save under 1% of a core. |
+
+## Rounds that miss their batch
+
+**Problem.** On 13 machines a branch took 150 to 180 ms, though it has two steps and the beat is 35. We traced each request's waits on 13 local nodes (eight cores, 600 workers, 1,000 rows, op ids archived). These are medians, in ms:
+
+| request | in all | its steps in series |
+| --- | --- | --- |
+| Branch | 117 | Archive 38, beside a read of 29; commit 58 |
+| Import | 428 | Put 134; append 62; index 59; commit 69 |
+| Merge | 151 | Archive 38; queue 74 |
+| Delete | 121 | Archive 39; commit 59 |
+
+A commit took two beats of 31 ms, where one should do. **56% of the rounds missed their batch.** A round left a fixed quarter of a beat early, and the answer's way to the front, the front's loop and the way back must all fit in that.
+
+An answer now says how long before its batch the list came. A front that has missed leaves 0.05 of a beat earlier, and one that has not 0.01 later, between 0.25 and 0.6.
+
+| a mean commit in the simulator, with a beat of 30 ms | fixed | adjusted |
+| --- | --- | --- |
+| A round trip of 2 or 6 ms | 24 | 24 to 25 |
+| 10 ms | 54 | 34 |
+| 14 ms | 54 | 37 |
+
+On the local nodes, misses fell from 52% to 25%, and a commit from 66 ms to 57. But their cores were full and equal runs differ by more than that, so **no gain in the rate is shown.**
+
+| other ways to shorten the series | verdict |
+| --- | --- |
+| [Seek op ids on the leader's beat](../experiments/op_ids_on_the_leaders_beat.patch), and not every 50 ms | The archive took 37 ms for 38, with more probes. Left out. |
+| Skip the archive for an op id that the client has just drawn | A first try can be delayed until its retry has been archived. It would need the client to name an epoch, and would not help callers who name their op ids. Not built. |
+| Append to the log while the put runs | It would save 120 of an import's 428 ms. But holders read unheard claims from the segment, so a front that died between the two would stop the index. Not built. |
+| Wait for a quorum of a round | The journal does, and the index needs one holder of every share. A put goes to k + f owners and needs them all, so it does wait for the slowest of up to twelve. Its name already avoids slow machines. One more fragment would let it drop the slowest, but [a spare's fragment costs several puts](puts-in-rounds.md#spares-were-a-quarter-of-the-holders-work). Not built. |
