@@ -203,6 +203,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | --- | --- | --- |
 | [read-path](read-path.md) | Pages are kept, and copied once. | In part: pages are now lighter, folders read on threads, and the store evaluates filters. |
 | [native-page-reads](native-page-reads.md) | Pages are read and checked in one native call. | Stands |
+| [looking-up-ids](looking-up-ids.md) | A page that was checked once is read by its blocks. | Stands |
 | [reading-from-holders](reading-from-holders.md) | Clients fetch clips from their holders by a sealed plan, and `enrich` commits behind `fn`. | Stands |
 | [what-a-clip-costs](what-a-clip-costs.md) | Batches are fetched in bunches, a silent holder is left early, and TLS stays OpenSSL's. | Stands |
 | [importing-audio](importing-audio.md) | A folder's engine takes an import's chunks from the caller's memory. A cluster's imports are bound by their CPU. | Stands |

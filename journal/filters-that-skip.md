@@ -80,3 +80,28 @@ So no reader that hands it plain text can be within 3 times. It needs dictionari
 
 For `count(*)`, DuckDB asks an Arrow dataset for its first column, just as for `select id`. `hedgerow sql` hides a first column of nulls behind a view, and gives those from the count.
 `to_dataset()` cannot, since its users would see that column.
+
+## Dictionaries for DuckDB
+
+On one thread, DuckDB groups 10 million rows by plain text in 0.38 s of CPU, by string views in 0.36, by a dictionary in 0.09, and from Parquet in 0.16. A dictionary with an entry for each row costs it between 0.8 and 1.3 times what plain text does.
+
+| who makes the dictionary | verdict |
+| --- | --- |
+| The front, from coded pages | Not built. It needs a new request, and each page has its own codes. |
+| The client, with Arrow | 19 to 24 ns a row, which is most of the gain. |
+| **The client, in `_assembly.c`** | 6.5 ns a row. Past 4,096 distinct values in a batch, each row gets its own entry, so the schema need not depend on the data. |
+
+DuckDB binds a query by the dataset's schema, which pyarrow's users see too. So `to_dataset` takes `dictionaries=True`, and `hedgerow sql` always uses them.
+On two cores of a busy machine, with 6 million rows, the mean of a column by language went from 247 to 223 ms, and that of a scattered key from 393 to 349, where DuckDB took 46. That is far less than we expected.
+The fronts take 45 to 60 ns a value for a scattered key, spread over zstd, joining its planes, picking entries and copying. DuckDB's whole query takes 15. One native pass over each page would save about a quarter, and was not built.
+
+## Rows that were only added
+
+After an import, a count decoded the last span's bits, tested the new rows, and put the span on the board, with four calls. Now it adds the new rows' count to the span's, if they are up to 4,096.
+A filter also judged the statistics twice: for all spans, and again in the one that it tested. On two cores of a busy machine, in single runs at 6 million rows:
+
+| ms | before | after | the repeat, before and after |
+| --- | --- | --- | --- |
+| A speaker, one commit later (the first change) | 21 | 14 | 6.9, 5.8 |
+| A scattered key, likewise | 19 | 13 | 8.4, 6.5 |
+| Counting a new speaker (the second) | 24 | 17 | |

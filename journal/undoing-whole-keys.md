@@ -59,3 +59,17 @@ A merge in bulk costs by the leaf, and this by the segment: 35 to 50 ns a value,
   `pytest -p whole_segments` holds every short cut to the long way, under any tests.
 - One of 80 such histories disagreed with the model, under 0.8.0 too. The model took a branch that was deleted and made again for the same line, and so for a trunk that had been merged down. It now tells them apart.
 - With the new premise dropped, the simulator finds a wrong commit at its first seed.
+
+## In batches
+
+The profile at 20 million rows was flat: 331 removals at about 3 ms each. In a folder, on two cores of a busy machine, medians of five in turn:
+
+| change, by itself | seconds |
+| --- | --- |
+| None | 1.10 (1.03 to 1.13) |
+| Sixteen groups share their reads of words and headers, and their look-ups of states | 0.88 (0.77 to 0.95) |
+| Words and headers that are at hand are read in one native call | 1.04 (1.01 to 1.06) |
+| The reach of the revert reads counting pages as stored, and makes no array. So does a merge of a removal. | 0.89 (0.77 to 0.90) |
+| All three | 0.83 (0.71 to 0.88) |
+
+The merge took 0.013 s, so a folder still misses the target sixfold. Encoding, storing and logging the removals alone take over 0.3 s.
