@@ -10,7 +10,7 @@ Unless it says otherwise, a figure here is from two cores of that machine, at 10
 - **Whole pages.** A checksum covers 64 KB, so 1,000 ids read and checked about 2,700 pages, to use 70 KB of them. That was half of a front's samples.
 - **A system call for each segment,** to learn whether the node has its file: 7%.
 - **Python's collector.** A tuple and a view for each value made it search the whole process every few look-ups, for 100 ms each time: a fifth of a folder's CPU.
-- **Asking whether the commit was collected,** after every read of a branch. It is a call to the leader, and [prevents a wrong answer](rulings-on-checks-of-090.md). It stays. A front that knows of a pin skips it.
+- **Asking whether the commit was collected,** after every read of a branch. It is a call to the leader, and [prevents a wrong answer](counting-links.md#the-steps-in-full-as-of-090). It stays. A front that knows of a pin skips it.
 
 We first blamed the page cache, which a busy node now drops behind its writes. `fincore` showed every object cached.
 
