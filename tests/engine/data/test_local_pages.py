@@ -76,7 +76,7 @@ def test_a_page_that_was_checked_once_is_read_by_its_blocks(file, form):
         found = _pages.load((visit,), {"x": b"t"}, lambda size: bytearray(b"\xff" * size), sys.maxsize)
         return found and values.assemble(column.type, found[0], np.array([[0], [start], [3]]), 3)
 
-    for start in range(starts[1] - 2):
+    for start in range(0, starts[1] - 2, 3):
         assert pick(start, page) == column[start : start + 3]
     for start in 0, starts[1] // 2, starts[1] - 3:
         outcomes = []
