@@ -105,3 +105,18 @@ A filter also judged the statistics twice: for all spans, and again in the one t
 | A speaker, one commit later (the first change) | 21 | 14 | 6.9, 5.8 |
 | A scattered key, likewise | 19 | 13 | 8.4, 6.5 |
 | Counting a new speaker (the second) | 24 | 17 | |
+
+## Against the targets, after these
+
+Three runs on four quiet cores, with a new seed and only the scattered keys loaded. The times are in ms, and then over DuckDB's or the repeat's.
+
+| | 20 million rows | times that | 2 million | times that | target |
+| --- | --- | --- | --- | --- | --- |
+| Count one speaker | 11 to 13 | 0.6 to 0.7 | 10 to 11 | **2.1 to 2.6** | 1 |
+| That filter, one commit later | 9 to 15 | **2.3 to 5.7** | 10 to 13 | **2.9 to 4.1** | 2 |
+| A filter on a scattered key, likewise | 8 to 10 | **2.0 to 2.1** | 7 to 10 | **2.0 to 2.1** | 2 |
+| The mean of a scattered key by language | 481 to 552 | **9.2 to 10.5** | | | 3 |
+| With dictionaries | 355 to 414 | **6.6 to 7.4** | | | 3 |
+| The mean of a column, with dictionaries | 183 to 221 | 3.5 to 4.3 | | | |
+
+The speaker one commit later is no better than it was, beyond the noise. Keys still have no statistics.

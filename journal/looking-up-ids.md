@@ -40,6 +40,20 @@ In a folder, in ms for 1,000 ids. Each row adds to the one above. These are sing
 
 The first step gains nothing in a warm folder, which makes no such system call. Three nodes' CPU went from 172–192 ms to 109–112 with all three, and to 98 with two threads for a share of 125 ids in place of five.
 
+## On a quiet machine
+
+`benchmarks.peers --ids random` on 32 quiet cores, three runs in turn. "Before" is a build of 0.9.0 from an hour earlier, so it also lacks other work of that hour.
+
+| three nodes | before | after | the best other store, once |
+| --- | --- | --- | --- |
+| 1,000 ids, ms | 16.6, 19.5, 22.4 | 18.9, 17.2, 17.4 | PostgreSQL 19.9 |
+| One id, ms | 3.1, 2.9, 3.1 | 3.9, 2.9, 3.2 | PostgreSQL 0.27 |
+| Scan, million rows/s | 45, 51, 43 | 45, 45, 44 | Delta Lake 89 |
+| Writes a second, in trials of 3 s | not run | 374, 452, 388 | Lance's MemWAL 498 |
+
+So the 69 ms were not confirmed: with idle cores, the earlier build was already level with PostgreSQL. There these changes gain nothing beyond the noise, since threads had hidden the pages' cost. They save CPU, and waiting only where cores are few.
+A scan is still half as fast as Delta Lake's, and writes are 0.75 to 0.9 times MemWAL's, where the aim is twice. RocksDB and DoltLite were not run, for lack of time.
+
 ## Scans
 
 Three nodes spent 1.3 s of CPU on a scan of 900 MB, and the client 0.4. Two thirds of it was the kernel's: clearing pages, and copying into and out of sockets.

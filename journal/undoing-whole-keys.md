@@ -72,4 +72,13 @@ The profile at 20 million rows was flat: 331 removals at about 3 ms each. In a f
 | The reach of the revert reads counting pages as stored, and makes no array. So does a merge of a removal. | 0.89 (0.77 to 0.90) |
 | All three | 0.83 (0.71 to 0.88) |
 
-The merge took 0.013 s, so a folder still misses the target sixfold. Encoding, storing and logging the removals alone take over 0.3 s.
+On a quiet machine, with 20 million rows and five keys, three runs in turn. Each figure is a median of three, so the merges are warm.
+
+| seconds | cluster, before | after | folder, before | after |
+| --- | --- | --- | --- | --- |
+| The merge | 0.012 to 0.023 | 0.014 to 0.018 | 0.007 to 0.011 | 0.008 to 0.012 |
+| Its revert | 0.59 to 0.63 | 0.34 to 0.44 | 0.75 to 0.86 | 0.59 to 0.68 |
+| A detach | 0.37 to 0.42 | 0.27 to 0.30 | 0.54 to 0.64 | 0.52 to 0.59 |
+| Merging that | 1.06 to 1.11 | 0.92 to 1.27 | 1.04 to 2.11 | 1.17 to 1.77 |
+
+So the target is still missed: a revert takes 24 to 28 times a warm merge in a cluster, and 55 to 85 in a folder. Merging a detach gained nothing. What is left is mostly to encode, store and log a removal for each 65,536 values.
