@@ -5,7 +5,7 @@ The latter are kept if they are worth their memory.
 
 import time
 from collections.abc import Callable, Iterable, Sequence
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from typing import TypeAlias
 
 import msgspec
@@ -15,8 +15,7 @@ from hedgerow.engine.data import _pages
 from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
 from hedgerow.storage.gathering import READS_AT_ONCE, get_many
 from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import Cache, map_eagerly, offload
+from hedgerow.util.tasks import Cache, map_eagerly
 from hedgerow.values import Page
 
 _ENTRY_BYTES = 400
@@ -73,30 +72,6 @@ _Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]
 """Where a page's bytes start and stop, their checksum, where its addresses start and stop, and where it goes."""
 _Read: TypeAlias = tuple[Visit, list[_Lacking]]
 """Pages that lie side by side."""
-
-
-async def read_spans(objects: Objects, wanted: Sequence[tuple[str, Span, int]]) -> list[Bytes]:
-    """`get_many`, for short spans that come with their checksums. Those at hand are read in a few native calls."""
-    if len(wanted) < _MANY_READS or not isinstance(objects, Local):
-        return await get_many(objects, [each[:2] for each in wanted])
-    found: list[Bytes] = []
-    unread: list[int] = []
-    for first in range(0, len(wanted), _GATHERED_READS):
-        if first:
-            await pace.give_way()
-        some = wanted[first : first + _GATHERED_READS]
-        bounds = [0, *accumulate(span.length for _, span, _ in some)]
-        placed = tuple(
-            (objects.place(name), span.offset, span.offset + span.length, checksum, to)
-            for (name, span, checksum), to in zip(some, bounds, strict=False)
-        )
-        room = memoryview(bytearray(bounds[-1]))
-        unread += [first + at for at in await offload(len(room), _pages.fill, room, placed)]
-        found += [room[start:stop] for start, stop in pairwise(bounds)]
-    if unread:
-        for at, data in zip(unread, await get_many(objects, [wanted[at][:2] for at in unread]), strict=True):
-            found[at] = data
-    return found
 
 
 class Pages:

@@ -16,7 +16,7 @@ from hedgerow.engine.data.log_pages import (
     decode_block,
     find_blocks,
 )
-from hedgerow.engine.data.pages import read_spans
+from hedgerow.engine.data.spans import read_spans
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims, decode_words

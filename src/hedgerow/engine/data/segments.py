@@ -16,9 +16,10 @@ from hedgerow import values
 from hedgerow.engine.data import apart, row_sizes
 from hedgerow.engine.data.compacted import Compacted, Fact
 from hedgerow.engine.data.memo import Memo
-from hedgerow.engine.data.pages import Fetch, Pages, Visit, read_spans
+from hedgerow.engine.data.pages import Fetch, Pages, Visit
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segment_log import Log
+from hedgerow.engine.data.spans import read_spans
 from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, grouped, run_starts
