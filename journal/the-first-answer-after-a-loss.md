@@ -98,7 +98,7 @@ So each of three emptied holders passed *all* its slots to the other two, and re
 | Eight cores, 100 million rows, 40 a second, likewise | 38.6 | 30.1, 31.3 |
 | There, with only the first four changes | | 36.0 |
 
-The ranges overlap, and the store grew with each run. On eight cores the processes' start alone took 10 to 12 s.
+The ranges overlap, and the store grew with each run. Eight cores are too few for 13 nodes: the start alone took 10 to 12 s, and with all changes 40 million rows still took 27 s. No answer was wrong there, and `check` was clean.
 
 **On 13 machines,** with the first four changes, 1.24 billion rows and 100 cycles a second, in one run, the load's cycles resumed **after about 20 s.** One share of 4.4 GB was lost, and three of another's four holders. No answer was wrong.
 
