@@ -152,7 +152,8 @@ A busy queue moves the branch in every batch, so the second lost every swap. It 
 - The leader's home is now avoided only for as long as it has been failing, and not at all once it has answered another call.
 - A home's queue posts its notice after two lost swaps and 0.1 s.
 
-The simulator tests the first rule. Neither has been timed under load.
+The simulator tests the first rule. On five local nodes at under 200 cycles a second, we made the leader's home fail one call. The merge's p99 was 1,102 and 932 ms before, and 608 and 460 after.
+But the runs with no fault differed too, and the stalls of 2.3 s did not appear. So **the cure is not shown at the lab's rate,** nor is either rule's gain by itself.
 
 ## What is left
 
