@@ -14,8 +14,18 @@ Now the client **lends** its chunks, and the engine stores those that it lacks w
 - The chunks are not hashed twice. Their keys come from the same process, so the caller must not change its Arrow buffers during the call, as with any smaller write.
 - Our first version stored 25% too much when two reruns raced. A writer named a rival's part, which the rival then wrote again without the chunks that were not its own. A writer that meets rivals now looks again once its own parts are stored, as one that sends them does.
 
-Lending alone took a folder from 198, 291 and 354 MB/s to 259, 412 and 428, in three runs in turn, where Lance gave 647 to 693. The machine was fuller in the later ones of each pair.
-The copy that makes a part was then a fifth of the time under the interpreter lock. It now runs outside it, and eight parts are stored at once, not four. All three together gave 333 MB/s against 175 in one run on a busy machine, and Lance 255.
+The copy that makes a part was then a fifth of the time under the interpreter lock. It now runs outside it, and eight parts are stored at once, not four.
+Each row below takes one change out, in six runs of eight imports after an untimed one.
+
+| | MB/s | the change's own gain, by medians |
+| --- | --- | --- |
+| As built | 280, 512, 469, 475, 464, 463 | |
+| Parts are sent, not lent | 218, 316, 300, 276, 282, 281 | 1.66 times |
+| The copy holds the lock | 493, 430, 430, 367, 443, 389 | 1.08, within the noise |
+| Four parts at once | 282, 260, 395, 405, 471, 389 | 1.19 |
+
+`audio_path.py`, which also times the first import, gave 396, 387 and 409, against 183 to 313 before. Lance gave 247 to 662, with a median of 616. **That is 0.64 of its rate, so the floor is missed.**
+Only where fresh pages were slow did the folder lead, with 333 against 255 and 396 against 247. What is left is mostly serial: 20 to 35 ms to hash an import, and the Python of each part's transaction and of the index, which reads each part's keys back.
 
 **What failed.** BLAKE3 hashes one long input a third quicker than nine bytes and then a clip: 0.39 s a GB with the copy that joins them, against 0.58. But that copy holds the interpreter lock, and four threads then took 31 to 44 ms to hash an import, where they had taken 20 to 31. It was taken out.
 One, two or four hashing threads, and 8 or 16 parts at once, were within the noise of each other.
@@ -43,6 +53,6 @@ We guessed that more parts at once would fill the idle cores. **That was wrong:*
 The heap saved 3 to 10% of the servers' CPU, but needs the larger `malloc` thresholds that [cost a front 100 MB](writing-audio.md#cpu). It was left.
 Also kept: a part is sent from where it lies, which spares the client two copies, and a front reads the refs once for it, not twice.
 
-All three changes together gave 139 MB/s against 133 in one run, and the client spent 3.3 s a GB against 3.9.
+Those two were not timed apart. With hashing on the loop they gave 165, 200 and 210 MB/s, beside 158, 184 and 183 before, and the client's CPU fell by an eighth. In turn, 0.8.0 gave 161, 204 and 180: **1.11 times** by medians, and within its range.
 
-**The floor is missed.** A quarter of all the CPU would have to go. No copy is over 2% of it. The cipher is 17%, and [a quicker one](what-a-clip-costs.md#not-kept) needs a newer OpenSSL or a record layer of our own.
+**The floor is missed.** A further sixth of all the CPU would have to go. No copy is over 2% of it. The cipher is 17%, and [a quicker one](what-a-clip-costs.md#not-kept) needs a newer OpenSSL or a record layer of our own.

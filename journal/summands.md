@@ -29,6 +29,21 @@ The simulator checks that each sum is the granted range, and that no summand com
 
 The pads first came from AES-CTR, at 105 µs for a clip. GCM without its tag is the same XOR, and takes 39 in the OpenSSL of `cryptography`. The table above has CTR.
 
+## Figures
+
+With GCM, in three runs side by side with the code from before, in MB/s:
+
+| | healthy | one dead | share | servers' s a GB, one dead |
+| --- | --- | --- | --- | --- |
+| A holder decodes | 1,241, 1,137, 1,274 | 772, 874, 779 | 0.62, 0.77, 0.61 | 4.5, 4.0, 4.6 |
+| Summands | 1,167, 1,056, 1,249 | 867, 984, 946 | 0.74, 0.93, 0.76 | 3.2, 3.1, 3.1 |
+
+So the rate with a dead node rose by 12 to 21%, and **two runs of three are still under the floor.** The client's CPU then rises from about 1.6 to 1.8 s a GB.
+Healthy reads were 2 to 7% slower in these runs, which had other cores, and 3% quicker in one run on the same cores (871 against 843). We did not settle whether the longer asks cost that.
+
+In turn with these, 0.8.0 gave 600, 609 and 565. So healthy reads were 1.95 times its rate, for 0.35 of its servers' CPU, where [earlier runs](what-a-clip-costs.md#before-summands-and-lent-chunks) gave 2.47 and 0.27. Both miss the rate's floor of 2.5.
+A quarter of their CPU is the cipher and a third the kernel, and no function of ours stands out. Thirteen nodes gave 1,180, 1,219 and 1,124, level with five, though nothing was changed for them. The earlier runs' 0.7 is unexplained.
+
 ## What is left
 
 The client and the fronts alone go from 5.0 to 6.2 s a GB, which is 0.81 of the rate: a fifth more bytes go through TLS. The rest is the living nodes' idle work, which the benchmark puts on the same five cores.
