@@ -3,6 +3,7 @@
 import pytest
 from fixture_sequel import SEQUEL_PINS
 from fixture_story import KINDS, PINS, Story, digests, log, plain
+from spec_reader import Folder
 
 import hedgerow
 
@@ -37,11 +38,13 @@ def test_a_pin_has_its_digest_and_contents(old, then, name):
         assert pin.count(key) == len(rows) - len(lacking)
 
 
-def test_the_lineage_of_earlier_formats_stays_incomplete(old):
+def test_a_lineage_is_complete_only_if_its_writer_recorded_it(stored):
+    is_recorded, old = Folder(stored[0]).version >= 6, hedgerow.connect(stored[0])
+    earlier = {"kinds@1", "pitch", "review", "vad"} if is_recorded else set()
     old.create_branch("job", source="main").attach("later", {"id": ["a"], "k": [1]})
     old.merge("job", into="main")
     made = old.snapshot("main").lineage()
-    assert (made["is_complete"], list(made["producers"])) == (False, ["later"])
+    assert (made["is_complete"], set(made["producers"])) == (is_recorded, {"later", *earlier})
 
 
 def test_the_refs_and_the_log_are_as_they_were(old, then):
