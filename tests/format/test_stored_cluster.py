@@ -12,6 +12,7 @@ from fixture_sequel import SEQUEL_PINS, check_contents, sequel
 from fixture_story import PINS, Story, digests, log
 from make_cluster_fixture import NODES
 from make_fixture import FIXTURES
+from make_forms_fixture import CLUSTER, IDS, TEAM_TOKEN, answers, lasting, stored_runs
 
 import hedgerow
 from hedgerow.cluster import local
@@ -22,9 +23,11 @@ from hedgerow.cluster.settings.secrets import Secrets
 @pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*-cluster.tar.gz")))
 def folder(request, tmp_path):
     """A stored cluster, with new ports and secrets, and no permit to found an empty one."""
+    with tarfile.open(FIXTURES / request.param) as packed:
+        names = [name for name in NODES if name in packed.getnames()]
     nodes = [
         {"name": name, "host": "127.0.0.1", "port": port, "data": name}
-        for name, port in zip(NODES, ports.reserve(tmp_path, len(NODES)), strict=True)
+        for name, port in zip(names, ports.reserve(tmp_path, len(names)), strict=True)
     ]
     secrets = Secrets(setup.create(tmp_path, {"cores": 1}, nodes).secrets)
     secrets.founding_permit_path.unlink()
@@ -74,3 +77,21 @@ def test_a_stored_cluster_grows_and_can_then_lose_most_of_its_founders(folder):
     check_contents(grown, PINS | SEQUEL_PINS)
     # Earlier releases refuse a folder with any mark but their own.
     assert {mark.name.partition(".needs-")[2] for mark in folder.glob("*/joined.*")} == {"0.9-or-later"}
+
+
+@pytest.mark.parametrize("folder", [CLUSTER.name], indirect=True)
+def test_tokens_restrictions_and_stored_runs_of_format_6_keep_their_meaning(folder):
+    cluster = local.up(folder)
+    old, team = (hedgerow.connect(cluster["url"], token) for token in (cluster["token"], TEAM_TOKEN))
+    create = [sys.executable, "-m", "hedgerow", "token", "create", "other", "--store", cluster["url"]]
+    token = subprocess.check_output(create, env=os.environ | {"HEDGEROW_TOKEN": cluster["token"]}, text=True)
+
+    assert lasting(answers(old)) == lasting(json.loads((folder / "then.json").read_text()))
+    assert stored_runs(old, folder / "backup") == {"of rows", "of the archive"}
+    assert old.result("rows/0").added == 2
+    done = team.branch("ldc/main").import_rows({"id": [IDS[0], "by the team", "new"], "n": [0, -4, -5]})
+    assert (done.added, done.unchanged) == (1, 2)
+    with pytest.raises(hedgerow.Unauthorized):
+        hedgerow.connect(cluster["url"], token.strip()).snapshot("ldc/main").digest()
+    old.gc()
+    assert old.check().findings == []

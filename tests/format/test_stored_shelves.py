@@ -3,25 +3,13 @@
 import asyncio
 
 import pyarrow as pa
+from make_forms_fixture import fill_a_shelf
 from spec_reader import Folder
 
 import hedgerow
-from hedgerow.collect import keys, logparts, shelving
-from hedgerow.engine.data.segment_log import BLOCK
+from hedgerow.collect import logparts, shelving
 from hedgerow.folder.opening import open_folder
 from hedgerow.format import shelves
-from hedgerow.format.records import LOG_END, LogPart, encode, log_key
-
-
-async def fill_a_shelf(engine) -> None:
-    """Lengthen the log by collected entries, and shelve it."""
-    end, _ = await keys.load(engine.refs, LOG_END, 0)
-    changes = {}
-    for last in range(BLOCK - 1, shelves.ENTRIES, BLOCK):
-        changes[log_key(last)], end = encode(LogPart(end + 1, [None] * (last - end))), last
-    await engine.refs.commit({}, changes | {LOG_END: encode(end)})
-    await logparts.move_out(engine, shelves.ENTRIES)
-    await shelving.shelve(engine, 2 * shelves.ENTRIES)
 
 
 def test_a_shelf_reads_by_the_specification(tmp_path):
